@@ -8,8 +8,24 @@ type Context struct {
 	message message
 }
 
-// Self returns the service's own address.
+// Self returns the service's own address. That of an instance is CLASS@KEY.
 func (c *Context) Self() string { return c.message.selfAddress() }
+
+// Key returns the key of this instance of a class: alice, for cart@alice. It returns "" in a plain service.
+func (c *Context) Key() string {
+	self := c.Self()
+	for i := range len(self) {
+		if self[i] == '@' {
+			return self[i+1:]
+		}
+	}
+	return ""
+}
+
+// Destroy erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Its calls still run.
+// Replies that earlier handlers have deferred end with NoReply, unless this handler gives them. The key can be used again at once,
+// so what the handler does after Destroy begins a new instance. In a plain service it ends the handler, with no effect.
+func (c *Context) Destroy() { c.host.Destroy() }
 
 // Caller returns the address of the service that made this call, or "" if a
 // client did. In an outcome's handler it returns the callee.

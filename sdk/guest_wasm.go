@@ -232,6 +232,7 @@ func (host) Put(key string, value []byte) { hostPut(key, text(value)) }
 func (host) Delete(key string)            { hostDelete(key) }
 func (host) Defer() uint64                { return hostDefer() }
 func (host) CancelTimer(name string)      { hostCancelTimer(name) }
+func (host) Destroy()                     { hostDestroy() }
 
 func (host) Call(address, method string, body []byte, onOutcome string, context []byte) error {
 	return refusals[hostCall(address, method, text(body), onOutcome, text(context))]
@@ -335,3 +336,6 @@ func hostSetTimer(name string, at int64, method, body string)
 //go:wasmimport meridian1 cancel_timer
 //go:noescape
 func hostCancelTimer(name string)
+
+//go:wasmimport meridian1 destroy
+func hostDestroy()

@@ -30,6 +30,7 @@ type Host interface {
 	ReplyTo(ticket uint64, body []byte) error
 	SetTimer(name string, at int64, method string, body []byte)
 	CancelTimer(name string)
+	Destroy()
 }
 
 type host = Host

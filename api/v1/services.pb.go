@@ -707,6 +707,7 @@ type NewClass struct {
 	Partition     *NewService            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`    // what each is to be. Its address is the class's name, of at most 120 bytes
 	Partitions    uint32                 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"` // the default is 256 and the most is 4,096. It can't be changed
 	Secret        []byte                 `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`          // only for an import: the one in ExportHead
+	Groups        []uint32               `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`  // to which the partitions are dealt in turn, in place of partition.group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +759,13 @@ func (x *NewClass) GetPartitions() uint32 {
 func (x *NewClass) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *NewClass) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -1920,13 +1928,14 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
 	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12,\n" +
-	"\x05class\x18\x9e\x05 \x01(\v2\x15.meridian.v1.NewClassR\x05class\"y\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x15.meridian.v1.NewClassR\x05class\"\x91\x01\n" +
 	"\bNewClass\x125\n" +
 	"\tpartition\x18\x01 \x01(\v2\x17.meridian.v1.NewServiceR\tpartition\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x01(\rR\n" +
 	"partitions\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xaf\x01\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xaf\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +

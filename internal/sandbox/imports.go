@@ -23,6 +23,7 @@ var serviceImports = map[string]hostFunc{
 	"reply_to":     {"Iii:i", (*instance).replyTo},
 	"set_timer":    {"iiIiiii:", (*instance).setTimer},
 	"cancel_timer": {"ii:", (*instance).cancelTimer},
+	"destroy":      {":", (*instance).destroy},
 }
 
 // What imports return.
@@ -39,6 +40,7 @@ const (
 var (
 	errBadAddress = fmt.Errorf("%w: out of bounds memory access", ErrTrap)
 	errNoMessage  = fmt.Errorf("%w: only a handler may use the service's store, calls or timers", ErrTrap)
+	errNoInstance = fmt.Errorf("%w: only an instance of a class can destroy itself", ErrTrap)
 	errBadDefer   = fmt.Errorf("%w: only a call's handler may defer its reply, and only once", ErrTrap)
 )
 
@@ -275,4 +277,19 @@ func (p *instance) setTimer(args []uint64) {
 func (p *instance) cancelTimer(args []uint64) {
 	name := p.limited(args, "a timer's name", MaxName)
 	p.must(p.use(priceEffect, len(name)).CancelTimer(name))
+}
+
+// A Destroyer is the Host of an instance of a class.
+type Destroyer interface {
+	// Destroy erases all that the instance has had so far. What the handler does afterwards begins a new one.
+	Destroy() error
+}
+
+func (p *instance) destroy([]uint64) {
+	h, ok := p.use(priceEffect, 0).(Destroyer)
+	if !ok {
+		p.abort(errNoInstance)
+	}
+	p.scan.open = false
+	p.must(h.Destroy())
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian/sdk"
@@ -30,6 +31,7 @@ type Grid struct {
 	Failures []error
 
 	services map[string]*service
+	classes  map[string]*class
 	tenants  []string
 	queue    []func()
 	now      int64
@@ -38,19 +40,22 @@ type Grid struct {
 }
 
 type service struct {
-	sdk.Service
-	address string
-	access
+	*sdk.Service // an instance shares this and its access with its class
+	address      string
+	class        *class // or nil
+	*access
 	state
 	passing []timerName // see placeTimers
 }
 
 // state is what a handler may change, and what a failed one leaves as it was.
 type state struct {
-	store      map[string][]byte
-	timers     map[string]timer
-	deferred   map[uint64]deferredCall
-	unanswered int
+	store       map[string][]byte
+	timers      map[string]timer
+	deferred    map[uint64]deferredCall
+	unanswered  int
+	migrated    int // of its class's migrations
+	incarnation int // how often it has been destroyed
 }
 
 type deferredCall struct {
@@ -72,6 +77,7 @@ func New() *Grid {
 	return &Grid{
 		MaxUnanswered: 1024,
 		services:      map[string]*service{},
+		classes:       map[string]*class{},
 		now:           time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
 	}
 }
@@ -81,12 +87,17 @@ func (g *Grid) Deploy(address string, s sdk.Service) {
 	if len(address) > maxAddress {
 		panic(tooLarge("sdktest: an address", len(address), maxAddress))
 	}
-	if g.services[address] == nil {
-		g.services[address] = &service{address: address, access: access{tenant: g.tenantOf(address)}, state: state{
-			store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{},
-		}}
+	if g.classes[address] != nil || strings.Contains(address, "@") {
+		panic("sdktest: " + address + " is a class or an instance: use DeployClass")
 	}
-	g.services[address].Service = s
+	if g.services[address] == nil {
+		g.services[address] = &service{Service: new(sdk.Service), address: address, access: &access{tenant: g.tenantOf(address)}, state: newState()}
+	}
+	*g.services[address].Service = s
+}
+
+func newState() state {
+	return state{store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{}}
 }
 
 // Stored returns what a service has stored under key.
@@ -153,7 +164,7 @@ func (g *Grid) Start(address, method, body string) *Pending {
 
 // Start is Grid.Start with the client's token.
 func (c Client) Start(address, method, body string) *Pending {
-	g, callee := c.grid, c.grid.services[address]
+	g, callee := c.grid, c.grid.find(address)
 	if !callee.admits(c.tenant) {
 		return &Pending{err: sdk.ErrUnknownAddress}
 	}

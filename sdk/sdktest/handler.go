@@ -35,7 +35,7 @@ var (
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
 	g.serial++
 	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
-		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
+		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered, s.migrated, s.incarnation,
 	}}
 	defer func() {
 		if r := recover(); h.stoppedBy != nil {
@@ -44,10 +44,16 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 			err = fmt.Errorf("%w: %s", errPanic, reason(fmt.Sprint("panic: ", r)))
 		}
 	}()
-	if g.onItsClock(func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }); err != nil || h.stoppedBy != nil {
+	run := func() {
+		if err = h.migrate(); err == nil {
+			err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial))
+		}
+	}
+	if g.onItsClock(run); err != nil || h.stoppedBy != nil {
 		return err
 	}
 	h.placeTimers()
+	h.endDestroyedTickets()
 	s.state = h.state
 	g.queue = append(g.queue, slices.Concat(h.calls, h.ownReply, h.replies)...)
 	return nil
@@ -179,7 +185,7 @@ func (h *handling) Call(address, method string, body []byte, onOutcome string, c
 }
 
 func (h *handling) CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error {
-	g, caller, callee := h.grid, h.service, h.grid.services[address]
+	g, caller, callee := h.grid, h.service, h.grid.find(address)
 	switch {
 	case max(len(address), len(method), len(onOutcome)) > maxName || len(body) > maxBody || len(context) > maxContext:
 		return sdk.ErrTooLarge
@@ -193,9 +199,10 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 	h.unanswered++
 	body, context = clone(body), clone(context)
 	h.effectBytes += len(method) + len(body)
+	incarnation := h.incarnation
 	answer := func(status sdk.Status, reply []byte) {
 		caller.unanswered--
-		if onOutcome != "" {
+		if onOutcome != "" && caller.incarnation == incarnation {
 			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
 		}
 	}

@@ -16,8 +16,12 @@ func (g *Grid) Open(address string, tenants ...string) { g.open(address, false, 
 func (g *Grid) OpenToAll(address string) { g.open(address, true, nil) }
 
 func (g *Grid) open(address string, all bool, tenants []string) {
-	s := g.services[address]
-	if s == nil {
+	var s *access
+	if c := g.classes[address]; c != nil {
+		s = &c.access
+	} else if service := g.services[address]; service != nil && service.class == nil {
+		s = service.access
+	} else {
 		panic("sdktest: there is no service at " + address)
 	}
 	s.openToAll, s.openTo = all, slices.Clone(tenants)

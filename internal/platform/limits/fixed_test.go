@@ -13,7 +13,7 @@ import (
 // simulated are the packages whose bounds and timeouts belong in this one.
 var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
 	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
-	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
+	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/instances statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
@@ -42,9 +42,11 @@ var fixed = map[string]string{
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
-	"a real core's, of which the simulation has none":           `host.yieldWork`,
-	"a lease's, which only real gateways have":                  `router.renewals`,
-	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.defaultStagedBytes registry.newAutopilot`,
+	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.MaxMigrations instances.recordBytes instances.hotPlaces instances.tries
+		host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
+	"a real core's, of which the simulation has none":    `host.yieldWork`,
+	"a lease's, which only real gateways have":           `router.renewals`,
+	"the autopilot's, which runs outside the simulation": `registry.budgetPeriod registry.defaultStagedBytes registry.newAutopilot`,
 }
 
 func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {

@@ -14,7 +14,10 @@ type Host struct {
 	// MaxNoteBytes is the size of a call's outcome handler and context.
 	MaxNoteBytes Bytes `default:"4KiB" draw:"8B.."`
 
-	// What one service may hold.
+	// ErasedKeys is how many keys of a destroyed instance are erased with each of its handlers. A timer goes on with the rest.
+	ErasedKeys Count `default:"256" draw:"1.."`
+
+	// What one service, or one instance of a class, may hold.
 
 	// CachedBytes is the size of its data beyond which its handlers pay for every key as if it were read from the disk.
 	CachedBytes DiskBytes `default:"384MiB" draw:"1B.."`

@@ -44,7 +44,7 @@ func checkName[T string | []byte](text T, what string, maxBytes int) error {
 	if isName(text, maxBytes) {
 		return nil
 	}
-	return fmt.Errorf("%.*q is not %s: use up to %d letters, digits and . _ - :", maxBytes, string(text), what, maxBytes)
+	return fmt.Errorf("%.*q is not %s: use up to %d letters, digits and . _ - : only", maxBytes, string(text), what, maxBytes)
 }
 
 // CheckAddress checks the address of a new service.
@@ -113,11 +113,28 @@ func (h KeyHash) Partition(of uint32) int { return int(uint64(h) % uint64(of)) }
 // Its lease is the high bits of a call's number. A partition keeps one record for all leases of a session: the first call of a
 // later lease ends the earlier ones, as an acknowledgement of all their calls would.
 
-// LeaseBits is how many low bits of a number count the calls within a lease. The lease 0 is none.
-const LeaseBits = 32
+const (
+	// LeaseBits is how many low bits of a number count the calls within a lease.
+	LeaseBits = 32
+	// leasesEnd is where numbers have no lease again, as those below the first lease have none. JavaScript's numbers reach twice as far.
+	leasesEnd = 1 << 52
+)
 
-// LeaseStart returns the number before the first call of a number's lease.
-func LeaseStart(number uint64) uint64 { return number >> LeaseBits << LeaseBits }
+// LeaseStart returns the number before the first call of a number's lease, or 0 if it has none.
+func LeaseStart(number uint64) uint64 {
+	if number >= leasesEnd {
+		return 0
+	}
+	return number >> LeaseBits << LeaseBits
+}
+
+// NextLease returns the start of the lease after a number's. If a session has none left, it returns the first, for a new session.
+func NextLease(number uint64) (start uint64, left bool) {
+	if start = LeaseStart(number) + 1<<LeaseBits; start >= leasesEnd {
+		return 1 << LeaseBits, false
+	}
+	return start, true
+}
 
 // ForInstance returns the id of the session's calls to one instance that have no lease.
 func (id SessionID) ForInstance(key []byte) SessionID {

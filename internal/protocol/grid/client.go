@@ -77,6 +77,7 @@ type ClientCall struct {
 	Gateway   uint16 // where the outcome goes
 	Attempt   AttemptID
 	Caller    Caller
+	Instance  []byte // its key, if To is a partition
 	Session   SessionID
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
@@ -133,8 +134,9 @@ func CallerOf(rest []byte) Caller {
 
 // These are set in the encoding of the gateway, for the fields that come before the session unless they are 0.
 const (
-	hasEra   = 1 << 16
-	hasAvoid = 1 << 17
+	hasEra      = 1 << 16
+	hasAvoid    = 1 << 17
+	hasInstance = 1 << 18
 )
 
 // Append encodes c as a message of KindClientCall.
@@ -147,11 +149,17 @@ func (c *ClientCall) Append(b []byte) []byte {
 	if c.Avoid != 0 {
 		gateway |= hasAvoid
 	}
+	if len(c.Instance) > 0 {
+		gateway |= hasInstance
+	}
 	if b = c.appendAttempt(wire.Uint(b, gateway)); c.Era != 0 {
 		b = wire.Uint(b, c.Era)
 	}
 	if c.Avoid != 0 {
 		b = wire.Uint(b, c.Avoid)
+	}
+	if len(c.Instance) > 0 {
+		b = wire.Bytes(b, c.Instance)
 	}
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
@@ -173,6 +181,9 @@ func (c *ClientCall) Decode(b []byte) error {
 	}
 	if c.Avoid = 0; gateway&hasAvoid != 0 {
 		c.Avoid = GroupSet(r.Uint())
+	}
+	if c.Instance = nil; gateway&hasInstance != 0 {
+		c.Instance = r.Bytes()
 	}
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())

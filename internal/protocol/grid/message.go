@@ -63,6 +63,8 @@ type Message struct {
 	Deferred time.Duration
 	Method   []byte // of a call
 	Body     []byte
+	// Instance and FromInstance are, in a call, the keys of the instances at its ends, where those are partitions.
+	Instance, FromInstance []byte
 }
 
 // A Backlog is what a callee says of its mailbox. It is zero unless callers should send less.
@@ -149,7 +151,12 @@ func (m *Message) Append(b []byte) []byte {
 		if m.After != 0 {
 			distance = m.Number - m.After
 		}
-		b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, distance), m.Number-m.Received), m.Deadline), m.Method)
+		if len(m.Instance)+len(m.FromInstance) == 0 {
+			b = wire.Uint(b, distance)
+		} else { // no distance is as large as the number, so that marks this form
+			b = wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, m.Number), distance), m.Instance), m.FromInstance)
+		}
+		b = wire.Bytes(wire.Uint(wire.Uint(b, m.Number-m.Received), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, uint64(m.Deferred.Microseconds())<<statusBits|uint64(m.Status))
 	case KindInquiry, KindLost:
@@ -170,7 +177,11 @@ func (m *Message) Decode(b []byte) error {
 	m.Number = r.Uint()
 	switch m.Kind {
 	case KindCall:
-		if distance := r.Uint(); distance != 0 {
+		distance := r.Uint()
+		if distance == m.Number && distance != 0 {
+			distance, m.Instance, m.FromInstance = r.Uint(), r.Bytes(), r.Bytes()
+		}
+		if distance != 0 {
 			m.After = m.Number - distance
 		}
 		m.Received = m.Number - r.Uint()

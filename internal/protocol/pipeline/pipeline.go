@@ -8,6 +8,7 @@ package pipeline
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -149,8 +150,11 @@ func (c *Call) DeferredTimeout() time.Duration {
 
 // CheckTarget says what is wrong with a call's address, method or size, if anything is.
 func CheckTarget(address, method []byte, bodyBytes int) (code outcome.Code, detail string) {
+	name, key, isInstance := grid.CutInstance(address)
 	switch {
-	case len(address) == 0 || len(address) > grid.MaxAddressBytes || !utf8.Valid(address):
+	case isInstance && grid.CheckKey(key) != nil:
+		return outcome.Malformed, grid.CheckKey(key).Error()
+	case len(name) == 0 || len(name) > grid.MaxAddressBytes || !utf8.Valid(name):
 		return outcome.Malformed, fmt.Sprintf("an address is text of 1 to %d bytes", grid.MaxAddressBytes)
 	case len(method) == 0 || len(method) > grid.MaxMethodBytes || !utf8.Valid(method):
 		return outcome.Malformed, fmt.Sprintf("a method is text of 1 to %d bytes", grid.MaxMethodBytes)
@@ -167,6 +171,8 @@ func (c *Call) CheckIdentity() (code outcome.Code, detail string) {
 		return outcome.Malformed, fmt.Sprintf("a session's name has 1 to %d bytes", MaxSessionBytes)
 	case c.Number == 0 || c.Number >= 1<<63:
 		return outcome.Malformed, "a call's number counts from 1, and stays below 2^63"
+	case c.Number == grid.LeaseStart(c.Number) && bytes.IndexByte(c.Address, grid.InstanceMark) >= 0:
+		return outcome.Malformed, "the calls of a lease count from 1, and stay below 2^32"
 	case c.Received >= c.Number:
 		return outcome.Malformed, "a call can only acknowledge lower numbers than its own"
 	case c.FirstSent > MaxStamp:

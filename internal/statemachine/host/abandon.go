@@ -24,7 +24,8 @@ func (w *shard) abandon(t *handler) {
 	}
 	var old []tickets.ID
 	for id, ticket := range s.tickets.All {
-		if !ticket.HasTimeout && s.ticketAge(ticket, w.env.Now) >= order.OlderThan {
+		meant := t.instance == "" || s.tickets.Owner(id) == t.instance
+		if meant && !ticket.HasTimeout && s.ticketAge(ticket, w.env.Now) >= order.OlderThan {
 			old = append(old, id)
 		}
 	}
@@ -65,14 +66,18 @@ func (h *Host) describeOverdue(at grid.Time, tenant *string) *control.OverdueRep
 	return all
 }
 
+func (s *service) overdue(t *tickets.Ticket, at grid.Time) bool {
+	return !t.HasTimeout && s.ticketAge(t, at) > grid.OverdueReply
+}
+
 func (s *service) overdueReplies(at grid.Time) *control.OverdueReplies_Service {
 	if s.tickets.Plain() == 0 || s.deleted {
 		return nil
 	}
 	var replies, oldest int64
 	for _, t := range s.tickets.All {
-		if age := s.ticketAge(t, at); !t.HasTimeout && age > grid.OverdueReply {
-			replies, oldest = replies+1, max(oldest, int64(age))
+		if s.overdue(t, at) {
+			replies, oldest = replies+1, max(oldest, int64(s.ticketAge(t, at)))
 		}
 	}
 	if replies == 0 {

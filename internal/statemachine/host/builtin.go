@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
@@ -42,6 +43,8 @@ func (w *shard) programFor(t *handler) sandbox.Program {
 	program, err := w.program(&s.module)
 	if err != nil {
 		return failing{err}
+	} else if s.partition {
+		return w.scope(t, program)
 	}
 	return program
 }
@@ -60,8 +63,12 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.partial() {
 		return used, errBadImport
 	}
+	maxKey := 1 + sandbox.MaxKey
+	if s.partition {
+		maxKey += instances.MaxPrefixBytes
+	}
 	err = store.EachPair(m.Body, func(key, value []byte) error {
-		if len(key) == 0 || key[0] != record.TagData || len(key) > 1+sandbox.MaxKey || len(value) > sandbox.MaxValue {
+		if len(key) == 0 || key[0] != record.TagData || len(key) > maxKey || len(value) > sandbox.MaxValue {
 			return errBadImport
 		}
 		used += budgets.RecordWork

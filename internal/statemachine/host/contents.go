@@ -14,6 +14,8 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
@@ -30,6 +32,7 @@ const (
 // A listing is a request for a page of one service's lists.
 type listing struct {
 	*service
+	key                 string // of the instance that is meant, if one is
 	from                []byte
 	limit, excerptBytes int
 }
@@ -39,7 +42,10 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 	if _, runs := h.SpaceOf(id); !runs {
 		return nil
 	}
-	l := listing{h.rows[id].service, q.GetFrom(), min(cmp.Or(int(q.GetLimit()), defaultListed), maxListed), cmp.Or(int(q.GetValueBytes()), defaultExcerpt)}
+	l := listing{h.rows[id].service, grid.InstanceKey(q.GetAddress()), q.GetFrom(), min(cmp.Or(int(q.GetLimit()), defaultListed), maxListed), cmp.Or(int(q.GetValueBytes()), defaultExcerpt)}
+	if !l.partition {
+		l.key = ""
+	}
 	wanted := func(list apiv1.InspectRequest_List) bool { return cmp.Or(q.GetList(), list) == list }
 	page := &apiv1.InspectResponse{Group: uint32(h.env.Group), Module: slices.Clone(l.module[:]), Waiting: l.waiting()}
 	if h.rows[id].Revivals > 0 {
@@ -62,9 +68,15 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 
 func (l listing) listKeys(prefix []byte) *apiv1.InspectResponse_Keys {
 	page, read := &apiv1.InspectResponse_Keys{Total: l.data.Keys, Bytes: l.data.Bytes}, 0
-	from := append([]byte{record.TagData}, max(string(prefix), string(l.from))...)
-	l.records.Scan(from, []byte{record.TagData + 1}, func(key, value []byte) bool {
-		if key = key[1:]; !bytes.HasPrefix(key, prefix) {
+	own := []byte{record.TagData}
+	if l.key != "" {
+		value, _ := l.records.Get(instances.HeadKey(own, l.key))
+		head, _ := instances.ReadHead(value)
+		own, page.Total, page.Bytes = head.Prefix(own, l.key), head.Keys, head.Bytes
+	}
+	from := slices.Concat(own, []byte(max(string(prefix), string(l.from))))
+	l.records.Scan(from, instances.EndOf(nil, own), func(key, value []byte) bool {
+		if key = key[len(own):]; !bytes.HasPrefix(key, prefix) {
 			return false
 		} else if len(page.Items) == l.limit || read >= maxListedBytes {
 			page.Next = slices.Clone(key)
@@ -77,25 +89,40 @@ func (l listing) listKeys(prefix []byte) *apiv1.InspectResponse_Keys {
 }
 
 func (l listing) listTimers() *apiv1.InspectResponse_Timers {
-	page := &apiv1.InspectResponse_Timers{Total: int64(l.timers.Named())}
+	page, own := new(apiv1.InspectResponse_Timers), ""
+	if l.key != "" {
+		own = string(instances.HeadKey(nil, l.key))
+	}
 	names, next := lowest(string(l.from), l.limit, func(yield func(string) bool) {
-		l.timers.All(func(name timers.Name, _ *timers.Timer) bool { return name.Ticket != 0 || yield(name.Text) })
+		for name := range l.timers.All {
+			if text, meant := strings.CutPrefix(name.Text, own); meant && name.Ticket == 0 {
+				page.Total++
+				yield(text)
+			}
+		}
 	})
 	for _, name := range names {
-		page.Items = append(page.Items, l.describeTimer(timers.Name{Text: name}))
+		timer := l.describeTimer(timers.Name{Text: own + name})
+		timer.Name, page.Items = []byte(name), append(page.Items, timer)
 	}
 	page.Next = []byte(next)
 	return page
 }
 
 func (l listing) listCalls() *apiv1.InspectResponse_Calls {
-	page := &apiv1.InspectResponse_Calls{Total: int64(l.outgoing.Len() + l.retries.Len())}
+	page := new(apiv1.InspectResponse_Calls)
 	numbers, next := l.lowestNumbers(func(yield func(uint64) bool) {
-		for number := range l.outgoing.All {
-			yield(number)
+		consider := func(number uint64, p *calls.Pending) {
+			if l.key == "" || makes(l.key, p) {
+				page.Total++
+				yield(number)
+			}
 		}
-		for id := range l.retries.All {
-			yield(uint64(id))
+		for number, p := range l.outgoing.All {
+			consider(number, p)
+		}
+		for id, r := range l.retries.All {
+			consider(uint64(id), &r.Pending)
 		}
 	})
 	for _, number := range numbers {
@@ -103,7 +130,8 @@ func (l listing) listCalls() *apiv1.InspectResponse_Calls {
 		if r := l.retries.Find(timers.RetryID(number)); r != nil {
 			p, call.Failure = &r.Pending, describeFailure(r.Failure)
 		}
-		call.Callee, call.OnOutcome, call.Context = l.shard.host.rows[p.Callee].Address, slices.Clone(p.Note[:p.Handler]), l.excerpt(p.Note[p.Handler:])
+		ends, context := l.ends(p)
+		call.Callee, call.OnOutcome, call.Context = grid.InstanceAddress(l.shard.host.rows[p.Callee].Address, ends.To), slices.Clone(p.Note[:p.Handler]), l.excerpt(context)
 		page.Items = append(page.Items, call)
 	}
 	page.Next = next
@@ -111,9 +139,17 @@ func (l listing) listCalls() *apiv1.InspectResponse_Calls {
 }
 
 func (l listing) listReplies() *apiv1.InspectResponse_Replies {
-	page := &apiv1.InspectResponse_Replies{Total: int64(l.tickets.Len()), Overdue: l.overdueReplies(l.shard.env.Now).GetReplies()}
+	page := &apiv1.InspectResponse_Replies{}
 	numbers, next := l.lowestNumbers(func(yield func(uint64) bool) {
-		l.tickets.All(func(id tickets.ID, _ *tickets.Ticket) bool { return yield(uint64(id)) })
+		for id, t := range l.tickets.All {
+			if l.key != "" && l.tickets.Owner(id) != l.key {
+				continue
+			}
+			if page.Total++; l.overdue(t, l.shard.env.Now) {
+				page.Overdue++
+			}
+			yield(uint64(id))
+		}
 	})
 	for _, number := range numbers {
 		reply := &apiv1.DeferredReply{Ticket: number, Timeout: l.describeTimer(timers.Name{Ticket: tickets.ID(number)})}

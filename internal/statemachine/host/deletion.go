@@ -162,7 +162,7 @@ func (w *shard) scanKept(s *service, from []byte, visit func(key, value []byte) 
 	if more && from[0] == record.TagOutcome {
 		more, from = s.sessions.ScanOutcomes(from, visit), []byte{record.TagCallee}
 	}
-	for _, span := range [...][2]byte{{record.TagCallee, record.TagTimer}, {record.TagTicket, record.TagCheck + 1}} {
+	for _, span := range [...][2]byte{{record.TagCallee, record.TagTimer}, {record.TagTicket, record.TagOwner + 1}} {
 		if from[0] < span[0] {
 			from = span[:1]
 		}

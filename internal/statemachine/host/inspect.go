@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -25,6 +26,7 @@ type meter struct {
 	demand               float64 // busy, with the growth of its backlog added
 	waiting              int     // at the last sample
 	timing
+	hot *instances.Hot // of a partition that has run
 }
 
 type meters struct {
@@ -78,7 +80,9 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 		h.meters.calls += uint64(m.calls)
 		m.pastFuel, m.pastCalls = m.pastFuel+m.fuel, m.pastCalls+m.calls
 		m.fuel, m.calls, m.waiting = 0, 0, waiting
-		m.timing.fade()
+		if m.timing.fade(); m.hot != nil {
+			m.hot.EndPeriod()
+		}
 	}
 }
 
@@ -96,7 +100,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 			if h.knows(grid.ServiceID(id)) {
 				r := &h.rows[id]
 				rows.Rows = append(rows.Rows, &control.Row{
-					Service: id, Address: r.Address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Access: r.access.Access,
+					Service: id, Address: r.Address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Access: r.access.Access, Class: r.Class,
 				})
 			}
 		}
@@ -181,7 +185,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
 			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.demand, Module: moduleID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.heldBytes(), Waiting: s.waiting(),
-			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()),
+			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()), Instances: s.hotInstances(),
 		})
 	}
 	return load

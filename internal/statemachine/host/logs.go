@@ -1,9 +1,12 @@
 package host
 
 import (
+	"slices"
+
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/logbook"
 )
 
@@ -44,14 +47,20 @@ func (h *Host) ResumeLogs(former *Logs) {
 }
 
 // Log implements sandbox.Logger.
-func (t *handler) Log(o *sandbox.Output) { t.output = o }
+func (t *handler) Log(o *sandbox.Output) {
+	if earlier := t.output; earlier != nil { // of an instance's migrations
+		kept := min(len(earlier.Text), max(0, sandbox.MaxOutput-len(o.Text)))
+		o.Text, o.Dropped = slices.Concat(earlier.Text[:kept], o.Text), o.Dropped+earlier.Dropped+int64(len(earlier.Text)-kept)
+	}
+	t.output = o
+}
 
 // logRun takes a handler that has printed or failed. To turn a call down in silence is ordinary, and its caller has the reason.
 func (w *shard) logRun(t *handler, err error) {
 	if _, rejected := err.(sandbox.Reject); rejected && t.output == nil && (t.isCall() || t.service.deleted) {
 		return
 	}
-	r := &control.LogRecord{Kind: uint32(t.message.Kind), Method: t.message.Method}
+	r := &control.LogRecord{Kind: uint32(t.message.Kind), Method: t.message.Method, Key: t.instance}
 	if err != nil {
 		r.Error = append([]byte{}, err.Error()...)
 	}
@@ -63,9 +72,10 @@ func (w *shard) logRun(t *handler, err error) {
 	w.log(t.service, r)
 }
 
-func (w *shard) logSend(s *service, outcome *grid.Message) {
+func (w *shard) logSend(s *service, call *calls.Pending, outcome *grid.Message) {
 	reason := outcome.Body[:min(len(outcome.Body), sandbox.MaxOutput)]
-	w.log(s, &control.LogRecord{Callee: w.host.rows[outcome.From].Address, Error: reason, Lost: outcome.Status == grid.Lost})
+	ends, _ := s.ends(call)
+	w.log(s, &control.LogRecord{Key: string(ends.From), Callee: grid.InstanceAddress(w.host.rows[outcome.From].Address, ends.To), Error: reason, Lost: outcome.Status == grid.Lost})
 }
 
 func (w *shard) log(s *service, r *control.LogRecord) {

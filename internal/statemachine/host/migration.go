@@ -100,7 +100,17 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 		result.RanBefore, result.Recorded, w.migrated = true, true, append(w.migrated, result)
 		return 0
 	}
-	e := w.run(w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil))
+	t := w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil)
+	if s.partition {
+		key, err := s.firstInstance()
+		if err != nil {
+			s.module, result.Failure, w.migrated = before, []byte(err.Error()), append(w.migrated, result)
+			return 0
+		}
+		t.upgradedFrom = &before
+		forInstance(t, key)
+	}
+	e := w.run(t)
 	if e.Err != nil {
 		s.module, result.Failure = before, append([]byte{}, e.Err.Error()...)
 		w.env.Note("migration failed")

@@ -48,10 +48,11 @@ func (t *handler) Write(key, value []byte, present bool, grown int64) error {
 	return nil
 }
 
-// Room is 0 for a service whose writes must each be seen at once: by a move's mirror, by the check of an import, or by a quota.
+// Room is 0 for a service whose writes must each be seen at once: by a move's mirror, by the check of an import, by a quota, or by
+// an instance's count of bytes.
 func (t *handler) Room() int64 {
 	s, w := t.service, t.service.shard
-	if s.mirrored() != nil || s.importing || s.tenant.tight {
+	if s.mirrored() != nil || s.importing || s.tenant.tight || s.partition {
 		return 0
 	}
 	return min(w.limits.StoredBytes.Get()-t.storedBytes(), w.host.round.growth-w.ledger.Written)
@@ -59,6 +60,11 @@ func (t *handler) Room() int64 {
 
 // storedBytes is what counts toward StoredBytes. Outcomes that await a retry hold back new work, but not the handlers that would end them.
 func (t *handler) storedBytes() int64 {
+	if t.scoped {
+		return t.service.shard.instance.StoredBefore()
+	} else if t.service.partition { // an import or a revival. Only its instances have a limit
+		return 0
+	}
 	if t.message.Kind == sandbox.KindOutcome || t.service.account.Held(budgets.Retries) == 0 {
 		return t.service.data.Bytes
 	}
@@ -68,15 +74,25 @@ func (t *handler) storedBytes() int64 {
 func (t *handler) Call(address []byte, c *executor.Call) error {
 	s, w, e := t.service, t.service.shard, t.staged()
 	to, known := w.host.routes.Find(address)
+	if !known {
+		to, c.Instance = w.host.findInstance(address)
+		known = w.host.knows(to) && grid.CheckKey(c.Instance) == nil
+	} else if w.host.rows[to].Partition {
+		known = false // only its instances can be called
+	}
+	noteBytes := int(c.Bytes) - len(c.Method) - len(c.Body)
+	if t.scoped || len(c.Instance) > 0 {
+		c.Bytes += int32(len(t.instance) + len(c.Instance))
+	}
 	switch c.Callee, c.Deadline = to, s.wallDeadline(int64(c.Deadline)); {
 	case !known || !w.host.rows[to].access.admitsService(s.tenant):
 		return t.denyAddress()
-	case len(c.Method) > grid.MaxMethodBytes || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(int(c.Bytes)-len(c.Method)-len(c.Body)):
+	case len(c.Method) > grid.MaxMethodBytes || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(noteBytes):
 		return sandbox.ErrTooLarge
 	case !w.ledger.DiskAllows(diskspace.Write):
 		w.env.Note("disk too full to call")
 		return errReadOnly
-	case !t.full(len(e.Calls), c.Body) && !t.keepsTooManyBodies(c) && w.hasRoom(s, c, e.Sent, t.retriesWeight()):
+	case !t.full(len(e.Calls), c.Body) && !t.keepsTooManyBodies(c) && w.hasRoom(s, c, e.Sent, t.retriesWeight()) && t.instanceHasRoom(budgets.CallBytes+int(c.Bytes)):
 		return nil
 	case w.tooBusy(&w.host.rows[to], c.Deadline):
 		w.countRefusal(to, control.Refused_BACKLOG)
@@ -232,7 +248,7 @@ func (t *handler) Reply(body []byte) error {
 func (t *handler) Defer() (tickets.ID, error) {
 	s, to := t.service, &t.asker
 	if !t.isCall() || to.IsClient() && s.shard.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.sessions.SavesLittle(to.Session) ||
-		!s.account.Fits(budgets.Tickets, budgets.TicketBytes) {
+		!s.account.Fits(budgets.Tickets, budgets.TicketBytes) || !t.instanceHasRoom(budgets.TicketBytes) {
 		s.shard.countRefusal(s.id, control.Refused_NO_ROOM)
 		return 0, errTickets
 	}
@@ -241,7 +257,7 @@ func (t *handler) Defer() (tickets.ID, error) {
 
 func (t *handler) ReplyTo(id tickets.ID, body []byte) error {
 	to := &t.asker
-	if waiting := t.service.tickets.Find(id); waiting != nil {
+	if waiting := t.service.tickets.Find(id); waiting != nil && (!t.scoped || t.service.tickets.Owner(id) == t.instance) {
 		to = &waiting.Asker
 	} else if id == 0 || id != t.staged().Ticket {
 		return sandbox.ErrNoTicket
@@ -266,14 +282,15 @@ func (t *handler) SetTimer(name timers.Name, timer timers.Timer) error {
 	s, w := t.service, t.service.shard
 	old := t.timerCharge(name)
 	more, adds := timer.Charge(name)-old, old == 0 && name.Ticket == 0
-	if adds && w.limits.MaxTimers.Reached(s.timers.Named()+t.timersAdded) {
+	if adds && w.limits.MaxTimers.Reached(t.namedTimers()+t.timersAdded) {
 		return errTimers
 	}
 	if w.limits.MaxTimerBytes.Exceeded(len(name.Text) + len(timer.Method) + len(timer.Body)) {
 		return errTimers
 	}
 	// The timers that this handler has set count as well, or one handler could take megabytes within the reserve.
-	if held := s.account.Held(budgets.Timers); more > 0 && t.timerBytes+more > t.freed && !s.account.Allows(held+t.timerBytes, held+t.timerBytes+max(0, t.timerBytes), more) {
+	held, grows := s.account.Held(budgets.Timers)+t.timerBytes, more > 0 && t.timerBytes+more > t.freed
+	if grows && !(s.account.Allows(held, held+max(0, t.timerBytes), more) && t.instanceHasRoom(more)) {
 		w.countRefusal(s.id, control.Refused_NO_ROOM)
 		return errTimers
 	}

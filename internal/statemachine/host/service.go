@@ -24,14 +24,15 @@ import (
 // group. The fields are in the order in which a call needs them, so that it waits for few lines of memory: see prefetch.go.
 type service struct {
 	// For a message to be posted.
-	shard   *shard
-	share   *share
-	leaving *departure
-	id      grid.ServiceID
-	inTurns bool
-	looksUp bool // it is in lookups.services
-	unsaved bool
-	mail    mailbox.Mailbox
+	shard     *shard
+	share     *share
+	leaving   *departure
+	id        grid.ServiceID
+	inTurns   bool
+	looksUp   bool // it is in lookups.services
+	unsaved   bool
+	partition bool // of a class: see partitions.go
+	mail      mailbox.Mailbox
 
 	// For any turn.
 	tenant       *tenant
@@ -287,7 +288,7 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 		s.outgoing.Restore(key, value, sum)
 	case record.TagCaller:
 		s.incoming.Restore(key, value, sum)
-	case record.TagTicket, record.TagCheck:
+	case record.TagTicket, record.TagCheck, record.TagOwner:
 		s.tickets.Restore(key, value, sum)
 	case record.TagSession:
 		s.sessions.Restore(key, value, sum)

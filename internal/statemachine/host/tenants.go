@@ -103,6 +103,9 @@ func (a *access) admitsService(of *tenant) bool {
 // join puts a service in its tenant's share of its shard. An arriving one may have no row before it is taken over.
 func (s *service) join(r *row) {
 	s.tenant, s.account.Siblings = r.access.tenant, &r.access.tenant.living
+	if s.partition = r.Partition; s.partition {
+		s.account.Divide()
+	}
 	s.share = &s.tenant.shares[s.space.Part()]
 	s.mail.CountIn(&s.shard.mail, &s.share.messages)
 	s.retries.CountIn(&s.share.kept)

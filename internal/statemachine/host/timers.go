@@ -44,6 +44,11 @@ func (w *shard) fireTimer(s *service) int64 {
 	if t.serves, t.freed = timer.Serves, timer.Charge(name); name.Ticket != 0 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}
+	if s.partition {
+		key, _, erases := name.Instance()
+		t.erases = erases
+		forInstance(t, key+s.tickets.Owner(name.Ticket))
+	}
 	e := w.run(t)
 	switch e.Verdict {
 	case executor.Decided:

@@ -9,6 +9,7 @@ package layout
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	v1 "meridian/api/v1"
 	control "meridian/internal/protocol/control"
 	reflect "reflect"
 	sync "sync"
@@ -84,6 +85,7 @@ type Row struct {
 	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	Revivals      uint32                 `protobuf:"varint,5,opt,name=revivals,proto3" json:"revivals,omitempty"`
 	Address       string                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Class         *v1.Class              `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *Row) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Row) GetClass() *v1.Class {
+	if x != nil {
+		return x.Class
+	}
+	return nil
 }
 
 // Host begins a host's checkpoint: see host/save.go.
@@ -1667,17 +1676,18 @@ var File_internal_statemachine_layout_layout_proto protoreflect.FileDescriptor
 
 const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\n" +
-	")internal/statemachine/layout/layout.proto\x12\x0fmeridian.layout\x1a'internal/protocol/control/control.proto\"L\n" +
+	")internal/statemachine/layout/layout.proto\x12\x0fmeridian.layout\x1a\x15api/v1/services.proto\x1a'internal/protocol/control/control.proto\"L\n" +
 	"\x04Cuts\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x120\n" +
-	"\x06losses\x18\x02 \x01(\v2\x18.meridian.control.LossesR\x06losses\"\x95\x01\n" +
+	"\x06losses\x18\x02 \x01(\v2\x18.meridian.control.LossesR\x06losses\"\xbf\x01\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\brevivals\x18\x05 \x01(\rR\brevivals\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xfd\t\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x12(\n" +
+	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\xfd\t\n" +
 	"\x04Host\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12/\n" +
 	"\x04disk\x18\x02 \x01(\v2\x1b.meridian.layout.DiskCreditR\x04disk\x12\x1c\n" +
@@ -1882,39 +1892,41 @@ var file_internal_statemachine_layout_layout_proto_goTypes = []any{
 	nil,                    // 22: meridian.layout.Host.OldCopiesEntry
 	nil,                    // 23: meridian.layout.OwedFlush.MarksEntry
 	(*control.Losses)(nil), // 24: meridian.control.Losses
+	(*v1.Class)(nil),       // 25: meridian.v1.Class
 }
 var file_internal_statemachine_layout_layout_proto_depIdxs = []int32{
 	24, // 0: meridian.layout.Cuts.losses:type_name -> meridian.control.Losses
-	5,  // 1: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
-	19, // 2: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
-	20, // 3: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
-	8,  // 4: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
-	9,  // 5: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
-	13, // 6: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
-	15, // 7: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
-	17, // 8: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
-	21, // 9: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
-	22, // 10: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
-	6,  // 11: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
-	4,  // 12: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
-	10, // 13: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
-	11, // 14: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
-	23, // 15: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
-	12, // 16: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
-	14, // 17: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
-	4,  // 18: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
-	4,  // 19: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
-	4,  // 20: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
-	16, // 21: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
-	12, // 22: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
-	3,  // 23: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
-	7,  // 24: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
-	18, // 25: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 1: meridian.layout.Row.class:type_name -> meridian.v1.Class
+	5,  // 2: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
+	19, // 3: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
+	20, // 4: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
+	8,  // 5: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
+	9,  // 6: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
+	13, // 7: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
+	15, // 8: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
+	17, // 9: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
+	21, // 10: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
+	22, // 11: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
+	6,  // 12: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
+	4,  // 13: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
+	10, // 14: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
+	11, // 15: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
+	23, // 16: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
+	12, // 17: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
+	14, // 18: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
+	4,  // 19: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
+	4,  // 20: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
+	4,  // 21: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
+	16, // 22: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
+	12, // 23: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
+	3,  // 24: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
+	7,  // 25: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
+	18, // 26: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_layout_layout_proto_init() }

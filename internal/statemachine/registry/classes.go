@@ -40,6 +40,9 @@ func newServices(c *request.Command, d *apiv1.DeployRequest) ([]*apiv1.NewServic
 	for i := range partitions {
 		partitions[i] = proto.CloneOf(wanted)
 		partitions[i].Address = grid.PartitionAddress(wanted.Address, i)
+		if groups := d.Class.Groups; len(groups) > 0 {
+			partitions[i].Group = &groups[i%len(groups)]
+		}
 	}
 	return partitions, class, nil
 }

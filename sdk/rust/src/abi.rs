@@ -20,6 +20,7 @@ extern "C" {
     pub fn reply_to(ticket: u64, body: *const u8, _: usize) -> u32;
     pub fn set_timer(name: *const u8, _: usize, at: i64, method: *const u8, _: usize, body: *const u8, _: usize);
     pub fn cancel_timer(name: *const u8, _: usize);
+    pub fn destroy();
 }
 
 #[link(wasm_import_module = "wasi_snapshot_preview1")]

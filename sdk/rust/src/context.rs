@@ -61,7 +61,18 @@ fn sent(code: u32) -> Result<(), Error> {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// The key of this instance of a class: `alice`, for `cart@alice`. It is "" in a plain service.
+    pub fn key(&self) -> &'a str {
+        self.address.split_once('@').map_or("", |(_, key)| key)
+    }
+
+    /// Erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Replies that earlier handlers
+    /// have deferred end with no reply. What the handler does afterwards begins a new instance. In a plain service it is a trap.
+    pub fn destroy(&self) {
+        unsafe { abi::destroy() }
+    }
+
     /// The caller's tenant and subject. Either may be empty, and nobody can forge them.
     pub fn caller_identity(&self) -> (String, String) {
         let bytes = abi::fetch(|to, room| unsafe { abi::caller(to, room) }).unwrap_or_default();

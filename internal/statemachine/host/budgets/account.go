@@ -38,6 +38,7 @@ type Account struct {
 	// StrandedBytes is the charge for its calls that were stranded, when those were last counted.
 	StrandedBytes int
 	held          [kinds]int
+	instances     map[string]Holding // of a partition: those that hold any
 }
 
 // Reserve charges bytes for a record. It never refuses: whoever may be refused asks Fits or Allows first.

@@ -25,7 +25,7 @@ type Rules interface {
 	Write(key, value []byte, present bool, grown int64) error
 	// Room returns how many bytes may be written with no call of Write.
 	Room() int64
-	// Call fills in the callee, and turns the deadline into wall time.
+	// Call fills in the callee and its instance, and turns the deadline into wall time.
 	Call(address []byte, c *Call) error
 	Reply(body []byte) error
 	Defer() (tickets.ID, error)
@@ -101,6 +101,7 @@ type Call struct {
 	calls.Pending
 	Deadline     grid.Time // or 0
 	Method, Body []byte
+	Instance     []byte // the callee's key, if that is a partition
 }
 
 // A Reply is one that had been put off.

@@ -164,6 +164,9 @@ func (t *transaction) Call(address, method, body, onOutcome, context []byte, dea
 	if c.Method, c.Body = t.keep(method), t.keep(body); len(onOutcome) > 0 {
 		c.Note = t.note(onOutcome, context)
 	}
+	if len(c.Instance) > 0 {
+		c.Instance = t.keep(c.Instance)
+	}
 	e.Calls = e.Calls[:n+1]
 	e.Sent.Add(&c.Pending, +1)
 	return nil

@@ -107,6 +107,21 @@ func (q *Queue) Reorder(messages [][]byte) {
 	}
 }
 
+// Rearrange has a function put the queue's messages in another order. It may come before Posts.EndEntry.
+func (q *Queue) Rearrange(arrange func(messages [][]byte)) {
+	q.copyPosted()
+	messages := slices.AppendSeq(make([][]byte, 0, q.Len()), q.messages.All)
+	arrange(messages)
+	q.Reorder(messages)
+}
+
+func (q *Queue) copyPosted() {
+	for i := max(0, q.Len()-q.posted); i < q.Len(); i++ {
+		*q.messages.At(i) = slices.Clone(q.At(i))
+	}
+	q.posted = 0
+}
+
 // Prefetch asks the processor for the front of the queue.
 func (q *Queue) Prefetch() {
 	if q.Len() > 0 {
@@ -159,10 +174,7 @@ func (m *Mailbox) Post(message []byte, now grid.Time, posts *Posts) {
 // EndEntry copies the messages that have not run in their own entry. Each would keep all of that in memory.
 func (p *Posts) EndEntry() {
 	for _, q := range *p {
-		for i := max(0, q.Len()-q.posted); i < q.Len(); i++ {
-			*q.messages.At(i) = slices.Clone(q.At(i))
-		}
-		q.posted = 0
+		q.copyPosted()
 	}
 	clear(*p)
 	*p = (*p)[:0]

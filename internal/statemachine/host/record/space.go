@@ -27,6 +27,7 @@ const (
 	TagRetry          = 'u'
 	TagTimeout        = 'v' // a ticket's timer
 	TagTicket         = 'w'
+	TagOwner          = 'y' // the instance that has a ticket
 	TagCheck          = 'x' // of whether a ticket's client has left
 )
 

@@ -2,10 +2,12 @@
 package routes
 
 import (
+	"cmp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/layout"
@@ -16,14 +18,16 @@ type Row struct {
 	grid.Route // Epoch is 0 until it has said anything
 	Deleted    bool
 	Lost       bool   // it was deleted on a group that was then retired as dead, perhaps with some of its calls
+	Partition  bool   // of a class, as its address says
 	Revivals   uint32 // how often it has been brought back from a backup
 	Address    string
+	Class      *apiv1.Class // if it is the first partition of one. The others have the ids that follow
 }
 
 // Append encodes the row.
 func (r *Row) Append(b []byte) []byte {
 	return control.Append(b, &layout.Row{
-		Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Lost: r.Lost, Revivals: r.Revivals, Address: r.Address,
+		Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.Deleted, Lost: r.Lost, Revivals: r.Revivals, Address: r.Address, Class: r.Class,
 	})
 }
 
@@ -33,7 +37,7 @@ func ReadRow(b []byte) (Row, error) {
 	err := proto.Unmarshal(b, &saved)
 	return Row{
 		Route:   grid.Route{Owner: grid.GroupID(saved.Owner), Epoch: grid.Epoch(saved.Epoch)},
-		Deleted: saved.Deleted, Lost: saved.Lost, Revivals: saved.Revivals, Address: saved.Address,
+		Deleted: saved.Deleted, Lost: saved.Lost, Revivals: saved.Revivals, Address: saved.Address, Class: saved.Class,
 	}, err
 }
 
@@ -42,14 +46,15 @@ func ReadRow(b []byte) (Row, error) {
 type Index struct {
 	Version   uint64 // of the registry's table
 	ids       map[string]grid.ServiceID
+	classes   map[string]grid.ServiceID // their first partitions
 	owned     map[grid.GroupID]int
 	addresses strings.Builder // the latest block
 }
 
-// Change gives a service's row a new value. An address never changes.
+// Change gives a service's row a new value. An address and a class never change.
 func (x *Index) Change(id grid.ServiceID, r *Row, to Row) {
 	if x.ids == nil {
-		x.ids, x.owned = map[string]grid.ServiceID{}, map[grid.GroupID]int{}
+		x.ids, x.classes, x.owned = map[string]grid.ServiceID{}, map[string]grid.ServiceID{}, map[grid.GroupID]int{}
 	}
 	if r.Epoch == 0 {
 		r.Address = x.keep(to.Address)
@@ -58,7 +63,10 @@ func (x *Index) Change(id grid.ServiceID, r *Row, to Row) {
 		delete(x.owned, r.Owner)
 	}
 	x.owned[to.Owner]++
-	to.Address = r.Address
+	class, isPartition := grid.ClassOf(r.Address)
+	if to.Address, to.Partition, to.Class = r.Address, isPartition, cmp.Or(r.Class, to.Class); to.Class != nil {
+		x.classes[class] = id
+	}
 	*r = to
 }
 
@@ -78,6 +86,12 @@ func (x *Index) keep(address string) string {
 func (x *Index) Find(address []byte) (id grid.ServiceID, known bool) {
 	id, known = x.ids[string(address)]
 	return id, known
+}
+
+// FindClass returns the first partition of the class with a name.
+func (x *Index) FindClass(name []byte) (first grid.ServiceID, known bool) {
+	first, known = x.classes[string(name)]
+	return first, known
 }
 
 // Owners counts the groups that have a service.

@@ -24,6 +24,7 @@ func refuse(status grid.Status) (Action, Outcome) { return Refuse, Outcome{Statu
 func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	id := IDOf(c)
 	s, exists := t.sessions.Get(id.Session)
+	s, laterLease := leased(s, c)
 	t.see(c.FirstSent)
 	if o, ok := t.overdueOutcome(id, c.FirstSent); ok {
 		t.env.Note("resend answered from the shelf")
@@ -41,7 +42,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 			return refuse(t.GapStatus(id.Session))
 		}
 	}
-	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no timestamp, it is answered below and never runs
+	if exists && !laterLease && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no timestamp, it is answered below and never runs
 		s = *t.acknowledge(c)
 	}
 	switch {
@@ -67,6 +68,8 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	case len(c.Method) == 0 && c.Deadline >= t.env.Wall():
 		t.env.Note("call without its body before its deadline")
 		return refuse(grid.Busy)
+	case exists && laterLease && !t.endEarlierLeases(id.Session):
+		return refuse(grid.NoRoomToReply)
 	case exists:
 		t.acknowledge(c)
 	}

@@ -140,11 +140,12 @@ func (t *Table) Get(id ID) (Session, bool) { return t.sessions.Get(id) }
 func (t *Table) Begin(c *grid.ClientCall) (before Session) {
 	s := t.sessions.Edit(ID(c.Session))
 	before = *s
+	*s, _ = leased(*s, c)
 	if s.latest, s.newestStamp = t.service.Clock(), max(s.newestStamp, c.FirstSent); s.Ran == s.Dropped {
 		s.checkAt = s.latest.Add(t.ttl.OutcomeTTL.Get())
 		t.service.SweepBy(s.checkAt)
 	}
-	if s.Ran++; s.Ran == 1 {
+	if s.Ran++; before.Ran == 0 {
 		s.tenant = tenantOf(c)
 		t.subjects.add(ID(c.Session), s.tenant, +1, 0)
 		t.account.Reserve(budgets.Sessions, budgets.SessionBytes)

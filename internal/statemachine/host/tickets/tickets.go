@@ -73,6 +73,7 @@ func (c Check) AppendValue(b []byte) []byte { return wire.Uint(wire.Uint(b, c.At
 type Table struct {
 	tickets           record.Table[ID, Ticket]
 	checks            record.Table[checkKey, Check]
+	owners            record.Table[ownerKey, owner]
 	account           *budgets.Account
 	forClients, plain int
 
@@ -90,6 +91,7 @@ type stampedCall struct {
 func (t *Table) Init(space *record.Space, account *budgets.Account) {
 	t.tickets.Init(space)
 	t.checks.Init(space)
+	t.owners.Init(space)
 	t.account = account
 }
 
@@ -128,6 +130,9 @@ func (t *Table) Take(id ID) Ticket {
 	ticket := *t.Find(id)
 	t.tickets.Remove(id)
 	t.checks.Remove(checkKey(id))
+	if t.account.Divided() {
+		t.dropOwner(id)
+	}
 	t.count(id, &ticket, -1)
 	return ticket
 }
@@ -198,12 +203,16 @@ func (t *Table) ForgetTimeouts() {
 func (t *Table) Save() {
 	t.tickets.Save()
 	t.checks.Save()
+	t.owners.Save()
 }
 
-// Restore takes a pair with record.TagTicket or record.TagCheck. An empty sum means that the key is gone.
+// Restore takes a pair with record.TagTicket, record.TagCheck or record.TagOwner. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
-	if key[0] == record.TagCheck {
+	if key[0] == record.TagOwner {
+		t.owners.Restore(ownerKey(k.Uint()), owner(value), sum)
+		return
+	} else if key[0] == record.TagCheck {
 		t.checks.Restore(checkKey(k.Uint()), Check{grid.Time(v.Uint()), uint8(v.Uint())}, sum)
 		return
 	}
@@ -216,5 +225,8 @@ func (t *Table) Adopt(hasTimeout func(ID) bool) {
 	for id, ticket := range t.All {
 		ticket.HasTimeout = hasTimeout(id)
 		t.count(id, ticket, +1)
+	}
+	for _, key := range t.owners.All {
+		t.account.CountFor(string(*key), 0, ownedBytes)
 	}
 }

@@ -55,7 +55,8 @@ type Retries struct {
 // Init prepares an empty table. The service counts its chances: see Failure.
 func (rs *Retries) Init(space *record.Space, account *budgets.Account, chances *uint64) {
 	rs.init(space, account, budgets.Retries, chances)
-	rs.counted = func(_ RetryID, r Retry, sign int) {
+	rs.counted = func(id RetryID, r Retry, sign int) {
+		r.CountForInstance(account, sign*r.Charge(id))
 		rs.bodyBytes += int64(sign * r.BodyBytes)
 		*rs.total += int64(sign * r.BodyBytes)
 		if r.Failure != nil && strings.HasPrefix(r.Failure.Reason, FullDisks) {

@@ -3,6 +3,7 @@ package timers
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
@@ -16,6 +17,13 @@ import (
 type Name struct {
 	Text   string     // that the service has given it
 	Ticket tickets.ID // or, for a timeout, the reply that it is for
+}
+
+// Instance splits the name of a partition's timer: an instance's key, a zero byte, and the name that it has given.
+// The timer that has only the key is the platform's, and erases what the instance has destroyed.
+func (n Name) Instance() (key, name string, erases bool) {
+	key, name, named := strings.Cut(n.Text, "\x00")
+	return key, name, !named && n.Ticket == 0
 }
 
 func (n Name) before(o Name) bool {
@@ -74,9 +82,13 @@ type Table struct {
 // Init prepares an empty table. The service counts its chances: see Failure.
 func (t *Table) Init(space *record.Space, account *budgets.Account, chances *uint64) {
 	t.init(space, account, budgets.Timers, chances)
-	t.counted = func(name Name, _ Timer, sign int) {
+	t.counted = func(name Name, timer Timer, sign int) {
 		if name.Ticket != 0 {
 			t.timeouts += sign
+		} else if account.Divided() {
+			if key, _, erases := name.Instance(); !erases {
+				account.CountFor(key, sign, sign*timer.Charge(name))
+			}
 		}
 	}
 }

@@ -1,0 +1,87 @@
+// Package instances divides a partition's data among the instances of its class.
+//
+// A [Scope] stands between a module and its transaction, and shows the module one instance. All that it keeps is among the
+// partition's own keys, so moves, backups, exports, revivals and quotas need not know of instances. An idle one has no memory.
+//
+//	KEY 0                     the instance's head. It is there while any of the following are
+//	KEY 0 INCARNATION NAME    what the instance has stored under a name
+//	0                         the partition's migrations
+//
+// No key has a zero byte, so no instance's range overlaps another's. To destroy an instance is to begin its next incarnation, which
+// is atomic whatever its size. The earlier ones are then erased, a page at a time.
+package instances
+
+import (
+	"errors"
+	"slices"
+
+	"meridian/internal/protocol/wire"
+)
+
+// MaxPrefixBytes is more than a Scope puts before a name.
+const MaxPrefixBytes = 160
+
+// A Head is what a partition knows of one instance. That of an instance which doesn't exist is zero.
+type Head struct {
+	Keys, Bytes int64 // of the present incarnation
+	Largest     int   // of the values that it has stored
+	migrated    int   // how many of the partition's migrations are behind it
+	incarnation uint64
+	oldest      uint64 // the lowest incarnation that may still have keys
+	erasedTo    string // it has no name below this
+}
+
+var errBadHead = errors.New("the instance's record is malformed: it was not imported from an export")
+
+func (h *Head) append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.Keys), h.Bytes), h.Largest), h.migrated)
+	return append(wire.Uint(wire.Uint(b, h.incarnation), h.oldest), h.erasedTo...)
+}
+
+// ReadHead takes the value under HeadKey, or nil.
+func ReadHead(value []byte) (Head, error) {
+	if len(value) == 0 {
+		return Head{}, nil
+	}
+	r := wire.Read(value)
+	h := Head{int64(r.Uint()), int64(r.Uint()), int(r.Uint()), int(r.Uint()), r.Uint(), r.Uint(), string(r.Rest())}
+	if r.Err() != nil || min(h.Keys, h.Bytes, int64(h.Largest), int64(h.migrated)) < 0 || h.oldest > h.incarnation {
+		return Head{}, errBadHead
+	}
+	return h, nil
+}
+
+func (h *Head) unerased() bool { return h.oldest < h.incarnation }
+
+// HeadKey appends the key of an instance's head.
+func HeadKey(b []byte, key string) []byte { return append(append(b, key...), 0) }
+
+// Prefix appends what all keys of the instance's present incarnation begin with.
+func (h *Head) Prefix(b []byte, key string) []byte { return wire.Uint(HeadKey(b, key), h.incarnation) }
+
+// EndOf appends the lowest key above all that have a prefix. A varint's last byte is below 128.
+func EndOf(b, prefix []byte) []byte {
+	b = append(b, prefix...)
+	b[len(b)-1]++
+	return b
+}
+
+// First returns the lowest key of an instance that has data, or "". Next returns the partition's first pair from a key on.
+// After so many that are only being erased, it gives up.
+func First(next func(from []byte) (key, value []byte)) (key string, err error) {
+	const tries = 64
+	from := []byte{1}
+	for range tries {
+		found, value := next(from)
+		end := slices.Index(found, 0)
+		if end < 0 {
+			return "", nil
+		}
+		head, err := ReadHead(value)
+		if err != nil || head.Keys > 0 {
+			return string(found[:end]), err
+		}
+		from = EndOf(nil, found[:end+1])
+	}
+	return "", errors.New("the partition is erasing destroyed instances: try again later")
+}

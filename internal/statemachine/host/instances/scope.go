@@ -1,0 +1,228 @@
+package instances
+
+import (
+	"meridian/internal/platform/limits"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/executor"
+)
+
+// A Scope is a module as one instance runs it. It is the sandbox.Program of its partition's handler, and the sandbox.Host of the module.
+// Its transaction must queue no write, since it counts the instance's bytes as they change. One Scope serves many runs, one at a time.
+type Scope struct {
+	Run
+	sandbox.Host // the transaction
+
+	// Destroyed says that the handler has called Destroy. The partition must then drop what earlier handlers have left it.
+	Destroyed bool
+
+	head, saved Head
+	migrations  int  // that the partition has
+	ownWrite    bool // one of the Scope's is under way, for which the instance needs no room
+	runs        int  // of the module
+
+	prefix, key, end, value []byte // scratch
+}
+
+// A Run says what a Scope is to do.
+type Run struct {
+	Key    string
+	Code   sandbox.Program // or nil, only to erase
+	Module Module          // the hash of that
+	// Upgrade is set for a message of sandbox.KindMigration: the module that the partition is leaving.
+	Upgrade *Module
+	Effects *executor.Effects // of the transaction, so far
+	Limits  *limits.Host
+}
+
+// Begin returns the program for one run.
+func (s *Scope) Begin(r Run) sandbox.Program {
+	s.Run, s.Destroyed, s.head, s.runs = r, false, Head{}, 0
+	return program{s}
+}
+
+// Unerased reports whether the run has left keys of a destroyed incarnation. Each later one erases more.
+func (s *Scope) Unerased() bool { return s.head.unerased() }
+
+// StoredBefore returns the instance's bytes, less what the transaction has added so far.
+func (s *Scope) StoredBefore() int64 {
+	if s.ownWrite {
+		return -s.Effects.Grown.Bytes - sandbox.MaxValue
+	}
+	return s.head.Bytes - s.Effects.Grown.Bytes
+}
+
+type program struct{ s *Scope }
+
+// Undone implements executor.Undoable.
+func (p program) Undone() {
+	if code, ok := p.s.Code.(executor.Undoable); ok && p.s.runs > 0 {
+		code.Undone()
+	}
+}
+
+func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (used int64, err error) {
+	s := p.s
+	s.Host = h
+	s.key = HeadKey(s.key[:0], s.Key)
+	value, _ := h.Get(s.key)
+	if s.head, err = ReadHead(value); err != nil {
+		return 0, err
+	}
+	s.saved, s.prefix = s.head, s.head.Prefix(s.prefix[:0], s.Key)
+	if s.Code != nil {
+		used, err = s.handle(m, fuel)
+	}
+	if used += budgets.RecordWork; err != nil {
+		return used, err
+	}
+	if s.head.unerased() {
+		work, err := s.erasePage()
+		if used += work; err != nil {
+			return used, err
+		}
+	}
+	return used, s.saveHead()
+}
+
+func (s *Scope) handle(m *sandbox.Message, fuel int64) (used int64, err error) {
+	if s.Upgrade != nil {
+		if err := s.addMigration(*s.Upgrade, m.Method); err != nil {
+			return 0, err
+		}
+	}
+	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil {
+		return used, err
+	}
+	more, err := s.runCode(m, fuel)
+	return used + more, err
+}
+
+func (s *Scope) runCode(m *sandbox.Message, fuel int64) (int64, error) {
+	s.runs++
+	m.Largest = s.head.Largest
+	return s.Code.Run(s, m, fuel)
+}
+
+func (s *Scope) saveHead() error {
+	if s.head.Keys == 0 && !s.head.unerased() {
+		s.head = Head{}
+	}
+	if s.head == s.saved {
+		return nil
+	}
+	s.key = HeadKey(s.key[:0], s.Key)
+	if s.head == (Head{}) {
+		return s.write(s.key, nil)
+	}
+	s.value = s.head.append(s.value[:0])
+	return s.write(s.key, s.value)
+}
+
+// write changes a pair of the Scope's own, or with nil deletes one. That counts toward no limit of the handler's.
+func (s *Scope) write(key, value []byte) (err error) {
+	counted := s.Effects.Bytes
+	if s.Effects.Bytes, s.ownWrite = 0, true; value == nil {
+		err = s.Host.Delete(key)
+	} else {
+		err = s.Host.Put(key, value)
+	}
+	s.Effects.Bytes, s.ownWrite = counted, false
+	return err
+}
+
+// erasePage deletes some keys of the destroyed incarnations, and returns the fuel for that.
+func (s *Scope) erasePage() (work int64, err error) {
+	for h, steps := &s.head, 0; h.unerased() && !s.Limits.ErasedKeys.Reached(steps) && work < sandbox.MaxFuel/8; steps++ {
+		prefix := (&Head{incarnation: h.oldest}).Prefix(nil, s.Key)
+		key, value, ok := s.Host.Next(append(prefix[:len(prefix):len(prefix)], h.erasedTo...), EndOf(nil, prefix))
+		if work += budgets.OutcomeWork + int64(len(value))*budgets.UndoByteWork; !ok {
+			h.oldest, h.erasedTo = h.oldest+1, ""
+			continue
+		}
+		h.erasedTo = string(key[len(prefix):]) // so that no search steps over what has been deleted
+		if err := s.write(key, nil); err != nil {
+			return work, err
+		}
+	}
+	return work, nil
+}
+
+// Destroy implements sandbox.Destroyer.
+func (s *Scope) Destroy() error {
+	if h := &s.head; h.Keys > 0 {
+		h.Keys, h.Bytes, h.incarnation = 0, 0, h.incarnation+1
+		s.prefix = h.Prefix(s.prefix[:0], s.Key)
+	}
+	s.Destroyed, s.head.migrated = true, s.migrations
+	for i := range s.Effects.Timers {
+		t := &s.Effects.Timers[i]
+		t.Cancel = t.Cancel || t.Name.Ticket == 0
+	}
+	for i := range s.Effects.Calls {
+		c := &s.Effects.Calls[i]
+		c.Handler, c.Note = 0, nil
+	}
+	return nil
+}
+
+// Log implements sandbox.Logger.
+func (s *Scope) Log(o *sandbox.Output) { s.Host.(sandbox.Logger).Log(o) }
+
+func (s *Scope) own(name []byte) []byte {
+	s.key = append(append(s.key[:0], s.prefix...), name...)
+	return s.key
+}
+
+// Get implements sandbox.Host.
+func (s *Scope) Get(name []byte) ([]byte, bool) {
+	if s.head.Keys == 0 {
+		return nil, false
+	}
+	return s.Host.Get(s.own(name))
+}
+
+// Put implements sandbox.Host.
+func (s *Scope) Put(name, value []byte) error {
+	s.head.Largest = max(s.head.Largest, len(value))
+	defer s.countSince(s.Effects.Grown.Keys, s.Effects.Grown.Bytes)
+	return s.Host.Put(s.own(name), value)
+}
+
+// Delete implements sandbox.Host.
+func (s *Scope) Delete(name []byte) error {
+	defer s.countSince(s.Effects.Grown.Keys, s.Effects.Grown.Bytes)
+	return s.Host.Delete(s.own(name))
+}
+
+func (s *Scope) countSince(keys, bytes int64) {
+	s.head.Keys += s.Effects.Grown.Keys - keys
+	s.head.Bytes += s.Effects.Grown.Bytes - bytes
+}
+
+// Next implements sandbox.Host.
+func (s *Scope) Next(from, to []byte) (name, value []byte, ok bool) {
+	if s.head.Keys == 0 {
+		return nil, nil, false
+	}
+	if s.end = EndOf(s.end[:0], s.prefix); len(to) > 0 {
+		s.end = append(append(s.end[:0], s.prefix...), to...)
+	}
+	key, value, ok := s.Host.Next(s.own(from), s.end)
+	if !ok {
+		return nil, nil, false
+	}
+	return key[len(s.prefix):], value, true
+}
+
+// SetTimer implements sandbox.Host. See timers.Name.Instance.
+func (s *Scope) SetTimer(name []byte, at int64, method, body []byte) error {
+	s.key = append(HeadKey(s.key[:0], s.Key), name...)
+	return s.Host.SetTimer(s.key, at, method, body)
+}
+
+// CancelTimer implements sandbox.Host.
+func (s *Scope) CancelTimer(name []byte) error {
+	s.key = append(HeadKey(s.key[:0], s.Key), name...)
+	return s.Host.CancelTimer(s.key)
+}
