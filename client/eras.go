@@ -25,7 +25,8 @@ const (
 // A knownEra is the last that a service has given.
 type knownEra struct {
 	grid.Era
-	until time.Duration // when it is no longer given to new calls
+	until     time.Duration // when it is no longer given to new calls
+	partition string        // of an instance
 }
 
 // eras has that of each address that has a flow. The flows to one address share it.
@@ -52,7 +53,7 @@ type question struct {
 
 func (l *link) noteEra(f *flow, era grid.Era) {
 	if era != 0 {
-		*f.era = knownEra{era, l.now + eraTTL}
+		f.era.Era, f.era.until = era, l.now+eraTTL
 	}
 }
 
@@ -77,7 +78,7 @@ func (l *link) settleQuestion(f *flow, o *pipeline.Outcome) {
 	switch {
 	case o.Era != 0:
 		l.noteEra(f, o.Era)
-		f.prepaid = f.held != nil
+		f.prepaid, f.era.partition = f.held != nil, string(o.Body)
 	case f.held == nil:
 	case o.Code.Kind() == outcome.Refusal && !o.Code.Retryable():
 		for f.held != nil && f.held.place <= f.question.madeThen { // the service may have been deployed before the later ones were made

@@ -33,6 +33,8 @@ type flow struct {
 	era        *knownEra // see eras.go
 	question   question
 	generation uint64
+	toInstance bool   // see instances.go
+	partition  string // from which it has borrowed its name
 	name       []byte // of the session, as the grid sees it
 	made       uint64 // how many calls it has had
 	number     uint64 // the last one given out
@@ -130,7 +132,7 @@ const (
 )
 
 func newFlow(key flowKey, era *knownEra) *flow {
-	f := &flow{flowKey: key, address: []byte(key.target), era: era}
+	f := &flow{flowKey: key, address: []byte(key.target), era: era, toInstance: grid.InstanceKey(key.target) != ""}
 	f.begin(key.session.floor.Load())
 	return f
 }
@@ -138,7 +140,11 @@ func newFlow(key flowKey, era *knownEra) *flow {
 func (f *flow) begin(generation uint64) {
 	f.generation, f.number, f.expired, f.closed = generation, 0, 0, false
 	f.acked, f.owed, f.pinned, f.begun = 0, 0, 0, 0
-	f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
+	if f.toInstance {
+		f.name = nil
+	} else {
+		f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
+	}
 }
 
 func (f *flow) push(c *call) {
@@ -205,7 +211,12 @@ func (l *link) advance(f *flow) {
 	if f.first != f.held && l.now-f.first.stampedAt > grid.OutcomeTTL && l.now-l.backAt < attemptTimeout {
 		return
 	}
-	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowTTL {
+	count := f.number
+	if f.toInstance {
+		count -= grid.LeaseStart(f.number)
+		f.closed = f.closed || count >= 1<<(grid.LeaseBits-1) // long before its lease is used up
+	}
+	if f.closed || count > 0 && f.first == f.held && l.now-f.ranAt >= flowTTL {
 		if f.first != f.held {
 			return
 		}
@@ -215,6 +226,9 @@ func (l *link) advance(f *flow) {
 	if l.lacksEra(f) {
 		l.askForEra(f)
 		return
+	}
+	if f.name == nil {
+		l.borrowName(f)
 	}
 	stamp := time.Now().UnixMilli()
 	for ; f.held != nil && l.pacer.admits(f); f.held = f.held.next {
@@ -354,6 +368,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		l.giveUpNumber(c) // nobody waits for it, and now it can be dropped
 	}
 	l.advance(f)
+	l.endIfIdle(f)
 }
 
 func isGap(code outcome.Code) bool { return code == outcome.Gap || code == outcome.UnknownSession }
@@ -455,17 +470,17 @@ func (l *link) sweep(f *flow) {
 		l.acknowledge(f, ackSoonBytes)
 	}
 	l.advance(f)
+	l.endIfIdle(f)
 }
 
 func (l *link) dropIdleFlows() {
-	clear(l.eras)
 	clear(l.left)
 	for key, f := range l.flows {
 		if f.first == nil && l.now-f.idleSince >= flowTTL {
 			f.session.raiseFloor(f.generation + 1)
 			delete(l.flows, key)
-		} else {
-			l.eras[key.target] = f.era
 		}
 	}
+	l.dropSpareEras()
+	l.dropSpareNames()
 }

@@ -41,28 +41,29 @@ type link struct {
 	gateway int           // the one in use, or next to be tried
 	wake    chan struct{} // tells the writer of a batch
 
-	mu        sync.Mutex
-	started   bool
-	closed    bool
-	conn      *connection // nil while there is none
-	lastError error       // why there is none
-	now       time.Duration
-	heardAt   time.Duration // when a gateway last sent a frame
-	backAt    time.Duration // when a connection last ended a silence of flowTTL
-	fruitful  time.Duration // when the connection was made, or last brought an outcome
-	flows     map[flowKey]*flow
-	eras      eras
-	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
-	attempts  map[uint64]*call // by tag
-	acks      map[uint64]*ack  // likewise
-	questions map[uint64]*flow // likewise
-	left      map[string]int   // by address: what idle flows have lately left unacknowledged
-	tag       uint64
-	batch     pipeline.Batch
-	pacer     pacer
-	share     share
-	retrying  []*flow
-	endings   []ending // for callers, who are told once the lock is released
+	mu         sync.Mutex
+	started    bool
+	closed     bool
+	conn       *connection // nil while there is none
+	lastError  error       // why there is none
+	now        time.Duration
+	heardAt    time.Duration // when a gateway last sent a frame
+	backAt     time.Duration // when a connection last ended a silence of flowTTL
+	fruitful   time.Duration // when the connection was made, or last brought an outcome
+	flows      map[flowKey]*flow
+	eras       eras
+	spareNames map[string][]spareName // by partition, the latest last
+	busy       []*flow                // all that have calls, and until the next sweep some that no longer do
+	attempts   map[uint64]*call       // by tag
+	acks       map[uint64]*ack        // likewise
+	questions  map[uint64]*flow       // likewise
+	left       map[string]int         // by address: what idle flows have lately left unacknowledged
+	tag        uint64
+	batch      pipeline.Batch
+	pacer      pacer
+	share      share
+	retrying   []*flow
+	endings    []ending // for callers, who are told once the lock is released
 }
 
 type ending struct {
@@ -75,7 +76,7 @@ func newLink(c *Client, index int) *link {
 	return &link{
 		client: c, gateway: index, wake: make(chan struct{}, 1),
 		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{},
-		questions: map[uint64]*flow{}, left: map[string]int{},
+		questions: map[uint64]*flow{}, left: map[string]int{}, spareNames: map[string][]spareName{},
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *Client) NewSession() *Session {
 	return &Session{client: c, name: rand.Text()[:20], seed: maphash.MakeSeed()}
 }
 
-// Call runs a method of a service, and waits for the reply. Any error is an *Error. If ctx ends first, a
+// Call runs a method of a service or of an instance, such as cart@alice, and waits for the reply. Any error is an *Error. If ctx ends first, a
 // call that has been sent is not taken back: it keeps its place in the order, and its outcome is unknown.
 func (s *Session) Call(ctx context.Context, address, method string, body []byte) (Reply, error) {
 	return s.CallBy(ctx, time.Time{}, address, method, body)

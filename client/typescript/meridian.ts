@@ -56,6 +56,8 @@ interface Wait {
 /** A Flow is this client's calls to one service. */
 class Flow {
   session = "";
+  partition?: string; // if the address is an instance's: see Client.restart
+  start = 0; // the number before the session's first call to this address
   used = 0; // the session's last number that has an outcome
   inDoubt = false; // the number after that may yet run, though its caller has stopped waiting
   withdrawsOwn = false; // how far endDoubt has come
@@ -74,6 +76,7 @@ const eraMs = 2 * 60_000; // an era lasts for 10 minutes, of which a gateway may
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const oldStampMs = 150_000; // a stamp lasts for twice this
 const neverReached = 2 ** 52; // by a session's numbers
+const leaseCalls = 2 ** 32; // the numbers of one lease
 const firstAttemptMs = 2000; // each further attempt gets twice as long,
 const longestAttemptMs = 64_000; // up to this
 const longestPatienceMs = 180_000; // a gateway allows for no more
@@ -98,6 +101,7 @@ const deadlinePassed = "the call's deadline had passed when its turn came";
 /** A Client sends each call until it has an outcome, and it runs at most once. Its calls to one service run one at a time, in order. */
 export class Client {
   private readonly flows = new Map<string, Flow>(); // the longest unused first
+  private readonly spareSessions = new Map<string, { session: string; start: number }[]>(); // by partition
   private readonly gateways: string[];
   private readonly probes: (Promise<unknown> | undefined)[] = []; // by gateway
   private gateway = 0;
@@ -117,7 +121,9 @@ export class Client {
     flow.open++;
     clearTimeout(flow.idle);
     flow.last = result.catch(() => {}).then(() => {
-      if (--flow.open === 0 && flow.owed) flow.idle = setTimeout(() => this.acknowledge(flow), ackDelayMs);
+      if (--flow.open > 0) return;
+      if (flow.owed) flow.idle = setTimeout(() => this.release(flow), ackDelayMs);
+      else this.release(flow);
     });
     return result;
   }
@@ -193,6 +199,7 @@ export class Client {
   private async learnEra(flow: Flow, wait: Wait): Promise<void> {
     for (let attempt = 0; ; attempt++) {
       const answer = await this.post(flow, { path: flow.path, identity: eraQuestion, received: 0 }, attempt, wait);
+      if ("reply" in answer && answer.reply.length > 0) flow.partition = new TextDecoder().decode(answer.reply);
       if ("reply" in answer || answer.problem.code === "malformed") return; // an older gateway knows no such question
       const { problem } = answer;
       if (problem.retryable && !shedding.includes(problem.code) && (await pause(attempt, wait))) continue;
@@ -208,10 +215,10 @@ export class Client {
    * the whole truth, and stays so for longer than idleMs.
    */
   private async retract(flow: Flow, identity: string, wait: Wait): Promise<boolean> {
-    const question = identity.replace(/\/\d+/, `/${neverReached}`), isFirst = flow.used === 0;
-    const { answer: record, age } = await this.withdraw(flow, question, neverReached - 1, wait);
+    const number = flow.start > 0 ? flow.start + leaseCalls - 1 : neverReached, isFirst = flow.used === flow.start;
+    const { answer: record, age } = await this.withdraw(flow, identity.replace(/\/\d+/, `/${number}`), number - 1, wait);
     const code = "problem" in record && record.problem.code;
-    if (code === (isFirst ? "unknown_session" : "gap")) {
+    if (code === (isFirst ? "unknown_session" : "gap") || (code === "gap" && flow.start > 0)) { // the record may be an earlier lease's
       const { answer } = await this.withdraw(flow, this.identify(flow, flow.used + 1), flow.used, wait);
       if ("reply" in answer || answer.problem.detail !== deadlinePassed || age() > idleMs) return false;
       flow.owed = false;
@@ -278,9 +285,22 @@ export class Client {
     return true;
   }
 
+  /** Begins a session. A flow to an instance takes the next lease of a spare one, so that its partition needs no record for each instance. */
   private restart(flow: Flow) {
     this.acknowledge(flow);
-    Object.assign(flow, { session: crypto.getRandomValues(new Uint32Array(4)).join("-"), used: 0, inDoubt: false, withdrawsOwn: false });
+    const fresh = () => ({ session: crypto.getRandomValues(new Uint32Array(4)).join("-"), start: flow.partition ? leaseCalls : 0 });
+    const { session, start } = this.spareSessions.get(flow.partition ?? "")?.pop() ?? fresh();
+    Object.assign(flow, { session, start, used: start, inDoubt: false, withdrawsOwn: false });
+  }
+
+  /** Takes a flow that has no calls. If it is an instance's, and nothing is in doubt, its session is spare. */
+  private release(flow: Flow) {
+    this.acknowledge(flow);
+    if (!flow.partition || !flow.start || flow.inDoubt) return;
+    const spare = this.spareSessions.get(flow.partition) ?? [], start = flow.start + leaseCalls;
+    if (start < neverReached) spare.push({ session: flow.session, start });
+    this.spareSessions.set(flow.partition, spare);
+    Object.assign(flow, { session: "", start: 0, used: 0, usedAt: -Infinity });
   }
 
   /** Lets the service drop a large outcome that no later call will acknowledge. A service that keeps too many takes no more calls. */

@@ -89,8 +89,12 @@ func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
 func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room int64) ending {
 	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0 && !c.AsksForEra()
 	var session pooledSession
+	var to borrower
 	if lent {
-		session = g.sessions.take(borrower{b.Tenant, b.Subject, address}, &b.Claims, began)
+		to = borrower{b.Tenant, b.Subject, g.cfg.Router.PartitionOf(address)}
+		if session = g.sessions.take(to, &b.Claims, began); grid.InstanceKey(address) != "" {
+			session = session.nextLease(&b.Claims)
+		}
 		c.Session, c.Patience, c.InDoubt = session.name, 0, false // its client can't resend it
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
@@ -106,9 +110,9 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 			g.acks.note(session.id, owedAck{address: address, caller: b.caller, number: session.number + 1}, &o)
 		}
 		if lent && o.Code.Ran() {
-			g.sessions.put(borrower{b.Tenant, b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
+			g.sessions.put(to, pooledSession{session.id, session.number + 1, began, session.name})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
-			g.sessions.put(borrower{b.Tenant, b.Subject, address}, session)
+			g.sessions.put(to, session)
 		}
 		g.release(b, room)
 		ended <- o
@@ -128,7 +132,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	}
 	if e.Returned != nil && e.Code != outcome.Timeout {
 		// The service has lost the session, as a revived one does, and so probably all that were lent for it.
-		g.sessions.forget(borrower{b.Tenant, b.Subject, address})
+		g.sessions.forget(to)
 		if c.Session, c.Body = nil, *e.Returned; session.number > 0 && g.reserveAlone(b, room) == nil {
 			return g.call(ctx, b, c, room)
 		}

@@ -27,7 +27,7 @@ type sessionPool struct {
 	swept time.Time
 }
 
-// A borrower is one subject that calls one service. A session counts against its subject there, so it is lent to no other.
+// A borrower is one subject that calls one service or partition. A session counts against its subject there, so it is lent to no other.
 type borrower struct{ tenant, subject, address string }
 
 type pooledSession struct {
@@ -48,8 +48,22 @@ func (p *sessionPool) take(to borrower, claims *token.Claims, now time.Time) poo
 			return s
 		}
 	}
+	return newSession(claims, now)
+}
+
+func newSession(claims *token.Claims, now time.Time) pooledSession {
 	name := []byte(rand.Text())
 	return pooledSession{claims.Session(name), 0, now, name}
+}
+
+// nextLease readies a session for a call to an instance, which may be another than its last call's: see grid.LeaseBits.
+func (s pooledSession) nextLease(claims *token.Claims) pooledSession {
+	start, left := grid.NextLease(s.number)
+	if !left {
+		s = newSession(claims, s.used)
+	}
+	s.number = start
+	return s
 }
 
 func (p *sessionPool) put(to borrower, s pooledSession) {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"meridian/internal/protocol/control"
@@ -53,6 +54,7 @@ func (t *tracker) holdStranger(s *service, in *Call, done func(Outcome)) {
 		return
 	}
 	c.Address, c.Method, c.Body = slices.Clone(c.Address), slices.Clone(c.Method), slices.Clone(c.Body)
+	c.instance.key = slices.Clone(c.instance.key)
 	s.strangers = append(s.strangers, stranger{c, done, t.now})
 	if !s.lookingUp {
 		t.resolver.lookUp(s)
@@ -114,11 +116,14 @@ func (t *tracker) dismiss(c *call) {
 
 // withdraw takes such a call out of the queue, and returns it for each of its waiters.
 func (t *tracker) withdraw(c *call) (strangers []stranger) {
-	address, _ := trueAddress(c.service.address)
+	address := strings.TrimSuffix(c.service.address, decoySuffix)
 	payload, waiters := slices.Clone(c.payload), c.waiters
 	in := Call{
 		Address: []byte(address), Method: payload[:c.methodLen], Body: payload[c.methodLen:], Caller: c.caller, Session: c.session,
 		Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent, Eras: c.eras, Era: c.era, Deadline: c.deadline,
+	}
+	if len(c.instance.key) > 0 {
+		in.instance = instance{slices.Clone(c.instance.key), c.instance.hash}
 	}
 	if c.ack {
 		in.Received = in.Number

@@ -31,6 +31,8 @@ type Call struct {
 	// outcome, so it is old work, and is not refused to shorten a queue. claims.go bounds that.
 	InDoubt bool
 	Tag     uint64 // comes back in the Outcome
+
+	instance instance // once the router has taken that out of the address
 }
 
 // An Outcome ends a Call.

@@ -60,6 +60,7 @@ type call struct {
 	*flow
 	number    uint64
 	caller    grid.Caller
+	instance  instance // with a copy of its key
 	firstSent grid.Time
 	era       grid.Era
 	deadline  grid.Time
@@ -102,6 +103,7 @@ type call struct {
 	countedIn *largeBytes // see largeCalls
 
 	place  uint64 // in its service's queue
+	turn   uint64 // see turns
 	heldAt int    // in service.held
 	due    time.Duration
 	timer  *list
@@ -126,6 +128,12 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 	if in.Eras == AsksForEra {
 		in = t.asQuestion(*in)
 	}
+	if c, isInstance := asInstance(in); isInstance && grid.CheckKey(c.instance.key) != nil {
+		done(Outcome{Tag: in.Tag, Code: outcome.UnknownAddress})
+		return
+	} else if isInstance {
+		in = &c
+	}
 	t.enter(in, done, false)
 }
 
@@ -135,7 +143,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 		done(returned(in.Tag, in.Body, false))
 		return
 	}
-	s := t.resolver.service(in.Address)
+	s := t.resolver.serviceFor(in)
 	id := flowID{s, in.Session}
 	f := s.flows.find(in.Session)
 	c := f.call(in.Number)
@@ -229,7 +237,7 @@ func (t *tracker) newCall(f *flow, in *Call) *call {
 	if in.Eras == ClientsEra {
 		c.era = in.Era
 	}
-	c.ticket.kind = f.service.kind
+	c.ticket.kind, c.instance = f.service.kind, instance{append(c.instance.key, in.instance.key...), in.instance.hash}
 	c.arrived, c.waitingFrom, c.sentAt, c.late = t.now, t.now, t.now, t.pastDeadline(c)
 	return c
 }
@@ -258,7 +266,7 @@ func (t *tracker) send(c *call) {
 
 	refusable := !c.mayRun() && !c.avoidsNone && !c.wasTaken // a refusal says nothing while another attempt may run
 	attempt := grid.ClientCall{
-		To: s.id, Epoch: s.route.Epoch, Gateway: t.cfg.Gateway, Attempt: t.openAttempt(c), Caller: c.caller,
+		To: s.id, Epoch: s.route.Epoch, Gateway: t.cfg.Gateway, Attempt: t.openAttempt(c), Caller: c.caller, Instance: c.instance.key,
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
 		Era: c.era, Deadline: c.deadline, Method: method,
 	}
@@ -274,7 +282,7 @@ func (t *tracker) send(c *call) {
 		attempt.Waited = t.now - c.takenAt
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
-	var buffer [128 + grid.MaxMethodBytes + grid.MaxCallerBytes]byte
+	var buffer [128 + grid.MaxMethodBytes + grid.MaxCallerBytes + grid.MaxKeyBytes]byte
 	t.post(g, attempt.Append(buffer[:0]), body)
 }
 
@@ -432,7 +440,7 @@ func (t *tracker) finish(c *call, o Outcome) {
 	}
 	if !t.limits.MaxSpareCalls.Reached(len(t.spare)) && !t.limits.MaxSparePayload.Exceeded(cap(c.payload)) {
 		clear(c.waiters)
-		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0], sentTo: c.sentTo[:0]}
+		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0], sentTo: c.sentTo[:0], instance: instance{key: c.instance.key[:0]}}
 		t.spare = append(t.spare, c)
 	}
 }

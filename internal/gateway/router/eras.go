@@ -19,6 +19,7 @@ const (
 	RoutersEra                  // the identity was made for this one Call, so the router knows every attempt at it
 	// AsksForEra marks a Call that is only a question. It has no method and no number, and never reaches the service.
 	// It is Replied, with the service's era, or refused just as a first call to that address would be.
+	// For an instance, the reply is the address of its partition.
 	AsksForEra
 )
 
@@ -80,7 +81,11 @@ func (t *tracker) giveEra(s *service) {
 				t.holdStranger(s, &w.call, w.done)
 			}
 		case c.eras == AsksForEra:
-			t.finish(c, Outcome{Code: outcome.Replied, Era: s.era})
+			answer := Outcome{Code: outcome.Replied, Era: s.era}
+			if len(c.instance.key) > 0 {
+				answer.Body = []byte(s.address)
+			}
+			t.finish(c, answer)
 		default:
 			c.era = s.era
 			s.setState(c, held)

@@ -16,12 +16,15 @@ const decoySuffix = "\xff"
 
 // trueAddress returns the address that a lookup asks for.
 func trueAddress(address string) (_ string, decoy bool) {
+	if class, waits := cutClass(address); waits {
+		return grid.PartitionAddress(class, 0), false
+	}
 	return strings.CutSuffix(address, decoySuffix)
 }
 
 func (g *gate) hidesFrom(c grid.Caller) bool { return !g.admits(c) && g.access.NeverOpened() }
 
-// unhide takes a row that a decoy's lookup has found.
+// unhide takes a row that has been found for a decoy, or for the calls that wait for a class.
 func (t *tracker) unhide(decoy *service, row *control.Row) {
 	if s := t.resolver.byAddress[row.Address]; s != nil {
 		s.access = row.Access

@@ -54,9 +54,10 @@ func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Durati
 	if now := t.wall.Now(); in.Deadline != 0 && in.Deadline >= now {
 		left = min(left, in.Deadline.Sub(now))
 	}
-	wait := t.expectedWait(s, s.backlog())
+	ahead := s.heldAhead(in.instance)
+	wait := t.expectedWait(s, ahead+s.window.Out)
 	if t.admitter.noteDelay(s.groupQueue, s.kind, wait); !old && s.overloaded() {
-		held := t.expectedWait(s, s.heldWork)
+		held := t.expectedWait(s, ahead)
 		unmeasured := s.shedding && s.heldWork > 0 && t.now-s.queue.Since < t.limits.DelayTarget.Get()
 		if s.shedding = unmeasured || t.limits.DelayTarget.Exceeded(held); s.shedding {
 			if !s.owesTurn || t.claims.overdrawn(in.Session.Subject(), t.now) {
@@ -88,7 +89,7 @@ func (t *tracker) trim(s *service) {
 		if s.groupQueue.overloaded() && c.claimant == nil && !c.hasParked {
 			most = min(most, t.limits.DelayTolerance.Get())
 		}
-		excess := t.expectedWait(s, s.backlog()) - most
+		excess := t.expectedWait(s, s.heldAhead(c.instance)+s.window.Out) - most
 		if excess <= 0 {
 			return
 		}

@@ -3,7 +3,10 @@ package router
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -20,6 +23,9 @@ type resolver struct {
 	byID      map[grid.ServiceID]*service
 	found     []*service // the same, in the order in which they were found
 	lookups   lookups
+
+	classes       map[string]*class
+	sharedClasses sync.Map // the same, for other goroutines, which read only what never changes
 }
 
 // A routeListener is told what a resolver has found.
@@ -113,7 +119,7 @@ func (r *resolver) startLookups() {
 
 func (r *resolver) takeRow(address string, row *control.Row) {
 	s := r.byAddress[address]
-	if address != row.Address {
+	if r.learnClass(row); address != row.Address {
 		r.listener.unhide(s, row)
 		r.notFound(s, false)
 		return
@@ -282,7 +288,10 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 	var missing []string
 	for _, address := range s.missing {
 		asked, decoy := trueAddress(address)
-		if row := byAddress[asked]; row != nil && !(decoy && row.Access.NeverOpened()) && (believed || s.seconds(from, address, row)) {
+		row := byAddress[asked]
+		_, forClass := cutClass(address)
+		wanted := row != nil && !(decoy && row.Access.NeverOpened()) && (!forClass || describesClass(row))
+		if wanted && (believed || s.seconds(from, address, row)) {
 			s.found(address, row)
 		} else {
 			missing = append(missing, address)
@@ -294,7 +303,8 @@ func (s *search) take(from *group, believed bool, rows []*control.Row) {
 // seconds reports whether another group has given the same row, and otherwise keeps it.
 func (s *search) seconds(from *group, address string, row *control.Row) bool {
 	for _, c := range s.claims[address] {
-		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && admitAlike(c.row.Access, row.Access) {
+		same := c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch && proto.Equal(c.row.Class, row.Class)
+		if c.by != from && same && admitAlike(c.row.Access, row.Access) {
 			if c.row.Access.GetWasOpen() {
 				row.Access = c.row.Access
 			}

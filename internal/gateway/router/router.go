@@ -83,7 +83,7 @@ func New(cfg Config, w world.World) *Router {
 	}
 	r.asker = &asker{env: e, links: r.links, exchanges: map[uint64]*exchange{}}
 	r.lease = &lease{env: e, links: r.links, asker: r.asker, unbarred: r.resend, denouncedAt: map[grid.GroupID]time.Duration{}}
-	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, byID: map[grid.ServiceID]*service{}}
+	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, classes: map[string]*class{}, byID: map[grid.ServiceID]*service{}}
 	r.admitter = &admitter{limits: e.limits, tenants: map[string]*tenant{}}
 	r.tracker = &tracker{claims: claims{}, env: e, links: r.links, asker: r.asker, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
 	r.resolver.listener, r.tracker.timers.grain = r.tracker, r.limits.TickEvery.Get()

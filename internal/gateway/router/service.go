@@ -20,6 +20,7 @@ type service struct {
 	calls  list // each has a place that is no lower than that of the one before it
 	flying list // in the order of their latest attempts
 	held   heldCalls
+	turns  turns
 	sent   int  // calls that are flying or taken
 	work   int  // calls that are no mere acknowledgements
 	bytes  int  // of all calls' methods and bodies
@@ -59,6 +60,7 @@ func (t *tracker) enqueue(s *service, c, next *call) {
 	if next != nil && next.state == parked { // it has no place to share
 		next = nil
 	}
+	s.turns.count(c, +1)
 	s.place(c, next)
 	if s.bytes += len(c.payload); !c.ack {
 		s.work++
@@ -72,9 +74,12 @@ func (t *tracker) enqueue(s *service, c, next *call) {
 // place holds a call that is not in the list of calls.
 func (s *service) place(c, next *call) {
 	if next != nil {
-		c.place = next.place
+		c.place, c.turn = next.place, next.turn
 	} else if last := s.calls.last; last != nil {
 		c.place = last.place + 1
+	}
+	if next == nil && len(c.instance.key) > 0 {
+		c.turn = s.turns.next(c)
 	}
 	s.calls.insert(byArrival, c, next)
 	if c.lacksEra() {
@@ -86,6 +91,7 @@ func (s *service) place(c, next *call) {
 
 func (s *service) remove(c *call) {
 	s.setState(c, outside)
+	s.turns.count(c, -1)
 	if s.bytes -= len(c.payload); !c.ack {
 		s.work--
 	}
@@ -141,13 +147,16 @@ func (s *service) setState(c *call, state callState) {
 // firstHeld needs some call to be held.
 func (s *service) firstHeld() *call { return s.held[0] }
 
-// heldCalls is a heap of a service's calls in that state. The first is the one that is first in its queue, where
+// heldCalls is a heap of a service's calls in that state. The first has the lowest turn, and among those is first in the queue, where
 // calls share a place only if they share a flow.
 type heldCalls []*call
 
 func (h heldCalls) Len() int { return len(h) }
 
 func (h heldCalls) Less(i, j int) bool {
+	if h[i].turn != h[j].turn {
+		return h[i].turn < h[j].turn
+	}
 	return h[i].place < h[j].place || h[i].place == h[j].place && h[i].number < h[j].number
 }
 
@@ -223,7 +232,7 @@ func (t *tracker) holdAgain(s *service) {
 func (t *tracker) tend() {
 	t.active = slices.DeleteFunc(t.active, func(s *service) bool {
 		if s.calls.first == nil {
-			s.listed, s.held, s.flows.others, s.unproven = false, nil, nil, nil
+			s.listed, s.held, s.flows.others, s.unproven, s.turns = false, nil, nil, nil, turns{}
 			t.resolver.forgetIfUnknown(s)
 			return true
 		}

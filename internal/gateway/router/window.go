@@ -97,7 +97,7 @@ func (s *service) maySend() bool {
 
 // dispatch sends a held call, unless it is too early or too late for that.
 func (t *tracker) dispatch(s *service, c *call) {
-	switch {
+	switch s.turns.now = max(s.turns.now, c.turn); {
 	case t.tooEarly(c):
 		t.park(c)
 	case !s.window.Limited() || c.mayRun():
