@@ -35,7 +35,8 @@ stay cut, disks that stay full, old disks, and groups that are retired. Its
 handlers may trap or take long.
 
 In a rollout seed the grid also switches to other builds, and faults strike at
-the steps of that.`,
+the steps of that. In a class seed the instances of a class are called, moved,
+migrated and destroyed.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -66,7 +67,10 @@ the steps of that.`,
 	// Gains rollouts under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary ones,
 	// after any change to rollouts, checkpoints or recovery. See journal/upgrades-across-formats.md.
 	f.BoolVar(&sweep.Rollouts, "rollouts", false, "run seeds in which the grid switches to other builds")
-	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts")
+	// Gains a class under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary ones,
+	// after any change to the host or to the routing of calls. See journal/classes.md.
+	f.BoolVar(&sweep.Classes, "classes", false, "run seeds that also have a class")
+	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts", "classes")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
 	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
@@ -126,6 +130,8 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 		kind := ""
 		if sweep.Wide {
 			kind = " --wide"
+		} else if sweep.Classes {
+			kind = " --classes"
 		} else if sweep.Rollouts {
 			kind = " --rollouts"
 		}

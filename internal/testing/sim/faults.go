@@ -73,6 +73,9 @@ func (r *repair) make() {
 
 // strike injects a fault into a group, more often than not at its leader, and has it undone later.
 func (s *simulation) strike(f fault, g *group, lasts time.Duration) bool {
+	if slices.Contains(s.setup.excluded, f.name) {
+		return false
+	}
 	victim := g.leader()
 	if victim == nil || s.Chance(0.4) {
 		victim = pick(s.Rand, g.members...)

@@ -42,6 +42,7 @@ type setup struct {
 	hitches   float64 // the chance that a step takes a leader far longer than it is charged
 
 	faults   []fault
+	excluded []string // faults that never strike, not even in ambush
 	ambushes int
 	triggers int    // faults that wait for an event on a replica
 	losses   bool   // machines are lost for good

@@ -16,6 +16,7 @@
 // Every third seed takes backups during the first part. It ends by restoring the last, and checking that grid too: see backups.go.
 //
 // A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
+// A class seed also has the instances of a class: see classes.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim

@@ -25,6 +25,7 @@ type Sweep struct {
 	Seeds    int
 	Wide     bool // see RunWide
 	Rollouts bool // see RunRollouts
+	Classes  bool // see RunClasses
 	Workers  int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
@@ -97,6 +98,8 @@ func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
 		return RunWide(ctx, seed, log)
 	} else if w.Rollouts {
 		return RunRollouts(ctx, seed, log)
+	} else if w.Classes {
+		return RunClasses(ctx, seed, log)
 	}
 	return Run(ctx, seed, log)
 }
