@@ -29,4 +29,5 @@ The poll now leaves no wait of 15 ms on record. A freeze that outlasts a poll's 
 **What it can't see.** A service's clock stands still in a freeze, so a sampled call that is deferred across its callee's move is not timed; what the freeze held is. A call that is open
 while its *caller* moves is timed only if the freeze holds its outcome. A reply that is lost with a leader is timed from its resend. The gateway's histogram of single calls still has their whole time, and says so.
 
-**The tests.** [`deferred_grid_test.go`](../../internal/tracing/stall/deferred_grid_test.go), `TestADeferredCallWaitsOnlyWhileItsReplyCannotReachIt` in `internal/gateway/router`, and `TestWorkThatAFreezeHoldsWaitsUntilTheTakeover` in `internal/tracing/timeline`.
+**The tests.** [`deferred_grid_test.go`](../../internal/tracing/stall/deferred_grid_test.go), `TestADeferredCallWaitsOnlyWhileItsReplyCannotReachIt` in `internal/gateway/router`,
+`TestATimeoutIsLateOnlyByTimeThatHasPassed` in `internal/statemachine/host`, and `TestWorkThatAFreezeHoldsWaitsUntilTheTakeover` in `internal/tracing/timeline`.

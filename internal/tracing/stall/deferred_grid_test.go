@@ -130,18 +130,3 @@ func TestALateTimeoutIsAWait(t *testing.T) {
 	wait()
 	f.want(held/2, "not running", "1/0", "paused", f.slowest(&apiv1.SlowCallsRequest{Address: "far"})...)
 }
-
-func TestAClockThatJumpsMakesNoTimeoutLate(t *testing.T) {
-	f := startRooms(t)
-	since := time.Now()
-	wait := f.openPoll("far")
-	for _, n := range f.grid.Nodes() {
-		f.must(n.SetClock(time.Minute))
-	}
-	wait()
-	for _, e := range f.slowest(&apiv1.SlowCallsRequest{Address: "far"}) {
-		if e.Work != "" && e.Wait.AsDuration() > time.Since(since) {
-			t.Errorf("the jump is taken for a wait: %v", e)
-		}
-	}
-}
