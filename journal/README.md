@@ -19,6 +19,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [slow-spells](slow-spells.md): telling a flood from a group that is slow for a while.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
+- [one-layout](one-layout.md): converting earlier checkpoints so that no decoder guesses, and dropping the bridge.
 - [architecture-of-4810e2f4](architecture-of-4810e2f4.md): every mechanism of that release, with links to its reasons.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
 

@@ -30,12 +30,14 @@ var lastRelease = []int{26, 7, 19, 6, 6, 4}
 type sample struct {
 	Group grid.GroupID
 	Saved []byte
-	Pairs []struct {
-		Space      store.SpaceID
-		Key, Value []byte
-	}
-	Want []byte // a layout.Host
-	Rows []routes.Row
+	Pairs []pair
+	Want  []byte // a layout.Host
+	Rows  []routes.Row
+}
+
+type pair struct {
+	Space      store.SpaceID
+	Key, Value []byte
 }
 
 func eachSample(t *testing.T, test func(*testing.T, *sample)) {
@@ -53,7 +55,7 @@ func eachSample(t *testing.T, test func(*testing.T, *sample)) {
 	}
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -61,7 +63,7 @@ func check(t *testing.T, err error) {
 }
 
 // disk returns a store with the sample's checkpoint, in a machine that has no streams.
-func (s *sample) disk(t *testing.T) *store.Store {
+func (s *sample) disk(t testing.TB) *store.Store {
 	disk, err := store.Open(vfs.NewMem(), "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20})
 	check(t, err)
 	t.Cleanup(func() { disk.Close() })
