@@ -38,14 +38,6 @@ const (
 	// questionMark is set in that of a question for an era, which is counted only if it is refused in its call's place.
 	questionMark      = 1 << 62
 	maxCachedSessions = 4096
-	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
-	// group may be for thousands of resends.
-	maxCopiedBytes = 4 << 10
-	// turnBytes is about how much of the large bodies a pipe writes before small outcomes have their next turn.
-	// After more than that of small ones, the large ones get as much.
-	turnBytes = grid.MaxBodyBytes / 2
-	// droppedBytes is charged for the record of an outcome that has been dropped.
-	droppedBytes = 128
 )
 
 var errUnread = errors.New("the client doesn't read its outcomes")
@@ -65,73 +57,6 @@ type pipe struct {
 	mu     sync.Mutex
 	unsent unsent
 	closed bool
-}
-
-// unsent holds the outcomes that a pipe has yet to write. They may go in any order.
-type unsent struct {
-	batch   pipeline.Batch
-	large   []pipeline.Outcome // whose bodies are shared, until they are written
-	dropped []droppedOutcome
-	bytes   int64
-}
-
-// A droppedOutcome is a large one for which the token had no room. Its service keeps it, so the client is told of a timeout, and
-// resends the call. It is told only as large outcomes leave, or its resends would fetch them again and again in vain.
-type droppedOutcome struct {
-	timeout   pipeline.Outcome
-	bodyBytes int
-}
-
-func (u *unsent) drop(o *pipeline.Outcome) (bytes int64) {
-	// With the route, the client doesn't take this gateway for one that is cut off.
-	u.dropped = append(u.dropped, droppedOutcome{pipeline.Outcome{Tag: o.Tag, Code: outcome.Timeout, Route: o.Route}, len(o.Body)})
-	u.bytes += droppedBytes
-	return droppedBytes
-}
-
-func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
-	if len(o.Body) > maxCopiedBytes {
-		u.large, bytes = append(u.large, *o), int64(len(o.Body))
-	} else {
-		before := u.batch.Len()
-		u.batch.AddOutcome(o)
-		bytes = int64(u.batch.Len() - before)
-	}
-	u.bytes += bytes
-	return bytes
-}
-
-// smallBytes leaves out the large outcomes.
-func (u *unsent) smallBytes() int64 { return int64(u.batch.Len() + len(u.dropped)*droppedBytes) }
-
-// takeTurn moves all small outcomes, and the oldest large and dropped ones, to an empty unsent.
-func (u *unsent) takeTurn(turn *unsent) {
-	turn.batch, u.batch = u.batch, turn.batch
-	count, bytes := 0, 0
-	for ; count < len(u.large) && bytes < max(turnBytes, turn.batch.Len()); count++ {
-		bytes += len(u.large[count].Body)
-	}
-	turn.large, turn.bytes = u.large[:count:count], int64(turn.batch.Len()+bytes)
-	if u.large = u.large[count:]; len(u.large) == 0 {
-		u.large = nil
-	}
-	for bytes = 0; len(u.dropped) > 0 && bytes < turnBytes; u.dropped = u.dropped[1:] {
-		turn.batch.AddOutcome(&u.dropped[0].timeout)
-		bytes, turn.bytes = bytes+u.dropped[0].bodyBytes, turn.bytes+droppedBytes
-	}
-	if u.bytes -= turn.bytes; len(u.dropped) == 0 {
-		u.dropped = nil
-	}
-}
-
-// flush writes the outcomes, or a heartbeat if there is none.
-func (u *unsent) flush(w io.Writer) error {
-	for i := range u.large {
-		u.batch.AddOutcome(&u.large[i])
-	}
-	clear(u.large) // those that still wait share its array
-	u.large, u.bytes = nil, 0
-	return u.batch.Flush(w)
 }
 
 func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *bearer) {
@@ -326,9 +251,9 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 	}
 	before, smallBefore, more := p.unsent.bytes, p.unsent.smallBytes(), int64(0)
 	if len(o.Body) > maxCopiedBytes && p.gateway.dropsBehind(p.bearer, before) {
-		more = p.unsent.drop(o)
+		more = p.unsent.drop(o, time.Now())
 	} else {
-		more = p.unsent.add(o)
+		more = p.unsent.add(o, time.Now)
 	}
 	// Dropping bounds the large outcomes, and closing the others. The client then loses nothing, as it can ask for them again.
 	small := p.unsent.smallBytes()
@@ -380,11 +305,13 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 		}
 		p.mu.Lock()
 		small := p.unsent.smallBytes()
-		if p.unsent.takeTurn(&outcomes); p.unsent.bytes > 0 {
+		freed := p.unsent.takeTurn(&outcomes, time.Now())
+		if p.unsent.bytes > 0 {
 			p.wakeWriter()
 		}
 		small -= p.unsent.smallBytes()
 		p.mu.Unlock()
+		p.gateway.addUnsent(p.bearer, -freed)
 		size := outcomes.bytes
 		err = outcomes.flush(out)
 		p.bearer.unsentSmall.Add(-small)

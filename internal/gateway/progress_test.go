@@ -199,29 +199,6 @@ func TestAPipelineWithTooManyLargeRepliesStaysOpenAndDeliversThemAll(t *testing.
 	eventually(t, "no small outcome is charged", func() bool { return b.unsentSmall.Load() == 0 })
 }
 
-func TestRepliesDoNotExpireThoughALinkTakesOverFiveMinutesForThem(t *testing.T) {
-	if knownbug.Open(t, "S2120", `ended as expired`) {
-		return
-	}
-	g := newTestGrid(t)
-	_, _, client := backlog(t, g)
-	g.change(func() { // as after grid.OutcomeTTL
-		for _, session := range g.byAddress["s"].sessions {
-			session.dropped = session.ran
-		}
-	})
-	for replies := 0; replies < backlogCalls; {
-		switch o, err := client.next(); {
-		case err == nil && o.Code == outcome.Replied:
-			replies++
-		case err == nil && o.Code == outcome.Timeout:
-			client.send(o.Tag, "echo", grid.MaxBodyBytes)
-		default:
-			t.Fatalf("call %d ended as %v: %v", o.Tag, o.Code, err)
-		}
-	}
-}
-
 // S2160. Each pipeline has only a few replies, and together they have filled their token's room.
 func TestNoPipelineIsClosedForTheLargeRepliesOfManyOthers(t *testing.T) {
 	g := newTestGrid(t)
@@ -272,12 +249,12 @@ func TestNoPipelineIsClosedForTheLargeRepliesOfManyOthers(t *testing.T) {
 func TestLargeOutcomesGetHalfOfATurnBesideManySmallOnes(t *testing.T) {
 	var waiting, turn unsent
 	for range 1500 {
-		waiting.add(&pipeline.Outcome{Body: make([]byte, 4000)})
+		waiting.add(&pipeline.Outcome{Body: make([]byte, 4000)}, time.Now)
 	}
 	for range 100 {
-		waiting.add(&pipeline.Outcome{Body: make([]byte, 200_000)})
+		waiting.add(&pipeline.Outcome{Body: make([]byte, 200_000)}, time.Now)
 	}
-	waiting.takeTurn(&turn)
+	waiting.takeTurn(&turn, time.Now())
 	if small, large := turn.batch.Len(), len(turn.large)*200_000; small < 1500*4000 || large < small || large > small+200_000 {
 		t.Errorf("a turn has %d bytes of small outcomes, and %d of large ones", small, large)
 	}

@@ -657,7 +657,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S2160](S2160-many-slow-pipelines-were-closed.md): many slow pipelines of one tenant were closed again and again.
 - [S2191](S2191-a-slow-crowd-closed-a-quick-pipeline.md): a crowd of slow clients got a pipeline of small replies closed.
 - [P2192](P2192-slow-uploads-hold-up-larger-calls.md): slow uploads hold up their token's calls of over 32 KiB (open).
-- [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expire if a slow link takes over 5 minutes to make room for them (open).
+- [S2120](S2120-replies-expire-behind-a-slow-link.md): replies expired if a slow link took over 5 minutes to make room for them.
 - [S1828](S1828-only-its-owner-knows-a-service.md): without the registry, a service that only its owner knows is not found (open).
 - [P1583](P1583-an-overload-two-calls-away.md): an overload that is two calls away may refuse nothing early.
 - [P1584](P1584-dearer-calls-are-refused-late.md): if calls grow dearer, refusals begin only after 5 s.

@@ -112,6 +112,7 @@ func (t *Table) judgeResend(id CallID, stamp grid.Time, lost bool) (Action, Outc
 	if o.Stamp != stamp && stamp != 0 && (apart || lost || t.forgot(id.Session, stamp)) {
 		return refuse(grid.Expired)
 	}
+	t.keepLonger(id.Session, &o)
 	return Answer, o
 }
 

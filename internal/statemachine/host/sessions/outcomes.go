@@ -112,6 +112,17 @@ func (t *Table) Resume(id CallID, ticket uint64) bool {
 	return true
 }
 
+// keepLonger is for an outcome that its client has asked for again, and so is still waiting to read. If half of its time is over, the
+// session's outcomes get all of theirs anew. A resend that comes sooner changes nothing, so that a client which never acknowledges
+// doesn't keep all its outcomes by the odd resend.
+func (t *Table) keepLonger(id ID, o *Outcome) {
+	now, ttl := t.service.Clock(), t.ttl.OutcomeTTL.Get()
+	if o.Status != Deferred && o.expires.Sub(now) < ttl/2 && !t.service.Deleted() {
+		t.env.Note("outcome kept for its reader")
+		t.sessions.Edit(id).checkAt = now.Add(ttl)
+	}
+}
+
 // dropOutcomes drops a session's outcomes up to a number. Given a time, it moves those that expire by then to the history instead. It
 // drops at least one, and leaves what is too much for one step to the session's next call, or to a sweep.
 func (t *Table) dropOutcomes(id ID, s *Session, upTo uint64, expiredBy grid.Time) {
