@@ -242,7 +242,7 @@ func TestARestoreThatIsInterruptedInItsWaitLeavesNoData(t *testing.T) {
 	u, dir := newUser(t), filepath.Join(t.TempDir(), "restored")
 	u.run("up --detach --groups 1 --replicas 1 --port 0")
 	u.run("backup backups")
-	restore := exec.CommandContext(t.Context(), gridtest.Binary(t), "restore", filepath.Join(u.home, "backups"), "--port", "0", "--detach=false", "--dir", dir)
+	restore := exec.CommandContext(t.Context(), gridtest.Binary(t), "restore", filepath.Join(u.home, "backups"), "--port", "0", "--detach=false", "--dir", dir, "--clocks-are-right")
 	said, err := restore.StderrPipe()
 	u.must(errors.Join(err, restore.Start()))
 	states := func() int {
