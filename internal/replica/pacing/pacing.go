@@ -37,6 +37,7 @@ type Pacer struct {
 	crowdedAt  time.Duration // when an input last found another ahead of it
 	timed      uint64        // the entry whose commit is being timed, or 0
 	timedAt    time.Duration
+	commits    commits
 }
 
 // New returns a Pacer that has measured nothing.
@@ -85,6 +86,7 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 	if p.timed == 0 || index < p.timed {
 		return
 	}
+	p.commits.add(now, now-p.timedAt)
 	sample, step := max(now-p.timedAt-p.roundTrip, 0), max(p.cost/medianSteps, leastStep)
 	p.cost, p.timed = min(max(sample, p.cost-step), p.cost+step), 0
 }

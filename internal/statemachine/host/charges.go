@@ -74,6 +74,7 @@ func (w *shard) bill(s *service, used int64) int64 {
 	if used == 0 {
 		return 0
 	}
+	s.meter.work += used
 	now, charge := w.env.Now, used
 	if s.factor > 0 {
 		charge *= max(1, s.factor>>(now.Sub(s.factorAt)/w.limits.FactorHalfLife.Use()))

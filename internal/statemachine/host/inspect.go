@@ -11,40 +11,10 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/sandbox"
-	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
-
-// A meter is one service's load as this replica has seen it.
-type meter struct {
-	fuel, calls          int64 // since the last sample
-	pastFuel, pastCalls  int64 // before it
-	busy, callsPerSecond float64
-	demand               float64 // busy, with the growth of its backlog added
-	waiting              int     // at the last sample
-	timing
-	hot *instances.Hot // of a partition that has run
-}
-
-type meters struct {
-	unloads       uint64 // of modules, for the budget
-	compilerWaits uint64 // see instanceMaker
-
-	calls, forwarded uint64
-	fuel, steps      int64
-	took             time.Duration // by the rounds
-	busy             float64
-	refusals         uint64
-	refused          []*control.Refused // in the last period
-}
-
-// Work returns about how long all handlers have run since the host was loaded.
-func (h *Host) Work() time.Duration {
-	return time.Duration(h.meters.fuel/sandbox.FuelPerMicrosecond) * time.Microsecond
-}
 
 // Runs reports whether a space is that of a service which runs here.
 func (h *Host) Runs(space store.SpaceID) bool {
@@ -54,36 +24,6 @@ func (h *Host) Runs(space store.SpaceID) bool {
 		}
 	}
 	return false
-}
-
-// smoothing is the weight of the newest sample.
-const smoothing = 0.5
-
-// Sample turns what has been counted over a period into rates. The replica was applying entries for a
-// share busy of it, which is split among the services by their fuel.
-func (h *Host) Sample(period time.Duration, busy float64) {
-	blend := func(rate *float64, sample float64) { *rate += smoothing * (sample - *rate) }
-	blend(&h.meters.busy, busy)
-	fuel := int64(1)
-	for s := range h.services {
-		fuel += s.meter.fuel
-	}
-	h.sampleBlocked(period, fuel > 1)
-	h.sampleRefused(period)
-	for s := range h.services {
-		m := &s.meter
-		waiting := s.mail.Queued()
-		share := busy * float64(m.fuel) / float64(fuel)
-		blend(&m.busy, share)
-		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
-		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
-		h.meters.calls += uint64(m.calls)
-		m.pastFuel, m.pastCalls = m.pastFuel+m.fuel, m.pastCalls+m.calls
-		m.fuel, m.calls, m.waiting = 0, 0, waiting
-		if m.timing.fade(); m.hot != nil {
-			m.hot.EndPeriod()
-		}
-	}
 }
 
 // Answer implements machine.Logic.
@@ -123,7 +63,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 
 func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
-		Version: h.routes.Version, Busy: h.meters.busy, Stuck: h.stuck(q.Tenant), Blocked: h.blocked.longest(),
+		Version: h.routes.Version, Busy: h.meters.busy, LogBytesPerSecond: int64(h.meters.log), Stuck: h.stuck(q.Tenant), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		OverdueReplies: h.describeOverdue(grid.Time(q.SteadyTime), q.Tenant),
@@ -159,7 +99,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		if !s.deleted {
 			load.Services++
 			load.Bytes += s.heldBytes()
-			load.CallsPerSecond += s.meter.callsPerSecond
+			load.CallsPerSecond += s.meter.callsPerSecond()
 			if q.All || q.Busiest > 0 {
 				listed = append(listed, s)
 			}
@@ -174,8 +114,11 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		}
 	}
 	listed = slices.DeleteFunc(listed, func(s *service) bool { return q.Tenant != nil && s.tenant.name != *q.Tenant })
+	if len(listed) > 0 {
+		h.estimateLoads()
+	}
 	slices.SortStableFunc(listed, func(a, b *service) int {
-		return cmp.Or(cmp.Compare(b.measure(q.By), a.measure(q.By)), cmp.Compare(b.meter.demand, a.meter.demand))
+		return cmp.Or(cmp.Compare(b.measure(q.By), a.measure(q.By)), cmp.Compare(b.meter.busy, a.meter.busy))
 	})
 	if !q.All && q.Busiest > 0 {
 		listed = listed[:min(len(listed), int(q.Busiest))]
@@ -183,8 +126,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, s := range listed {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
-			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.demand, Module: moduleID(s.module),
-			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.heldBytes(), Waiting: s.waiting(),
+			ReceivedBytes: s.meter.pastReceived + s.meter.received, LogBytesPerSecond: int64(s.meter.log), Price: s.meter.gauge.Price(),
+			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.busy, Module: moduleID(s.module),
+			CallsPerSecond: s.meter.callsPerSecond(), Bytes: s.heldBytes(), Waiting: s.waiting(),
 			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()), Instances: s.hotInstances(),
 		})
 	}
@@ -194,13 +138,13 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 func (s *service) measure(by control.LoadQuestion_Measure) float64 {
 	switch by {
 	case control.LoadQuestion_CALLS:
-		return s.meter.callsPerSecond
+		return s.meter.callsPerSecond()
 	case control.LoadQuestion_BYTES:
 		return float64(s.heldBytes())
 	case control.LoadQuestion_MEMORY:
 		return float64(s.mail.Bytes() + s.account.Total())
 	}
-	return s.meter.demand
+	return s.meter.busy
 }
 
 func describePool(p admission.Pool) *control.Pool {

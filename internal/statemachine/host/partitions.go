@@ -197,7 +197,7 @@ func (s *service) hotInstances() (loads []*apiv1.InstanceLoad) {
 	for _, l := range lately {
 		loads = append(loads, &apiv1.InstanceLoad{
 			Address: grid.InstanceAddress(s.shard.host.rows[s.id].Address, l.Key),
-			Busy:    s.meter.demand * float64(l.Fuel) / float64(all.Fuel), CallsPerSecond: s.meter.callsPerSecond * float64(l.Calls) / float64(max(1, all.Calls)),
+			Busy:    s.meter.busy * float64(l.Fuel) / float64(all.Fuel), CallsPerSecond: s.meter.callsPerSecond() * float64(l.Calls) / float64(max(1, all.Calls)),
 		})
 	}
 	return loads
