@@ -1878,7 +1878,7 @@ func (x *AddGroupResponse) GetAdded() bool {
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"` // let the group take services again
+	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"` // let the group take services again, and cancel the uncommitted moves off it that were ordered since it was closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,6 +1933,7 @@ type DrainResponse struct {
 	Services      uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`                      // that it still owns
 	Safe          bool                   `protobuf:"varint,3,opt,name=safe,proto3" json:"safe,omitempty"`                              // it may be retired
 	WaitingFor    []string               `protobuf:"bytes,4,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // if not
+	Cancelled     uint32                 `protobuf:"varint,5,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                    // moves, by an undo
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1993,6 +1994,13 @@ func (x *DrainResponse) GetWaitingFor() []string {
 		return x.WaitingFor
 	}
 	return nil
+}
+
+func (x *DrainResponse) GetCancelled() uint32 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return 0
 }
 
 type RetireGroupRequest struct {
@@ -2593,13 +2601,14 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x05added\x18\x01 \x01(\bR\x05added\"8\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"\x8f\x01\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"\xad\x01\n" +
 	"\rDrainResponse\x12-\n" +
 	"\x04plan\x18\x01 \x01(\v2\x19.meridian.v1.PlanResponseR\x04plan\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\"\xb7\x01\n" +
+	"waitingFor\x12\x1c\n" +
+	"\tcancelled\x18\x05 \x01(\rR\tcancelled\"\xb7\x01\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\x12\x16\n" +

@@ -88,6 +88,58 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_moves_proto_rawDescGZIP(), []int{0}
 }
 
+type PlanRequest_Even int32
+
+const (
+	PlanRequest_EVEN_UNSPECIFIED PlanRequest_Even = 0
+	PlanRequest_EVEN_LOAD        PlanRequest_Even = 1
+	PlanRequest_EVEN_SERVICES    PlanRequest_Even = 2
+	PlanRequest_EVEN_BYTES       PlanRequest_Even = 3
+)
+
+// Enum value maps for PlanRequest_Even.
+var (
+	PlanRequest_Even_name = map[int32]string{
+		0: "EVEN_UNSPECIFIED",
+		1: "EVEN_LOAD",
+		2: "EVEN_SERVICES",
+		3: "EVEN_BYTES",
+	}
+	PlanRequest_Even_value = map[string]int32{
+		"EVEN_UNSPECIFIED": 0,
+		"EVEN_LOAD":        1,
+		"EVEN_SERVICES":    2,
+		"EVEN_BYTES":       3,
+	}
+)
+
+func (x PlanRequest_Even) Enum() *PlanRequest_Even {
+	p := new(PlanRequest_Even)
+	*p = x
+	return p
+}
+
+func (x PlanRequest_Even) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlanRequest_Even) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_moves_proto_enumTypes[1].Descriptor()
+}
+
+func (PlanRequest_Even) Type() protoreflect.EnumType {
+	return &file_api_v1_moves_proto_enumTypes[1]
+}
+
+func (x PlanRequest_Even) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlanRequest_Even.Descriptor instead.
+func (PlanRequest_Even) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_moves_proto_rawDescGZIP(), []int{17, 0}
+}
+
 // A Move is one attempt to move one service.
 type Move struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +934,7 @@ type Forecast struct {
 	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Time          *durationpb.Duration   `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	Groups        []*GroupForecast       `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // of destinations that would be overloaded, staged copies that would be dropped, and what is unknown
+	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // of destinations that would be overloaded or are not well, staged copies that would be dropped, and what is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +1006,8 @@ type GroupForecast struct {
 	ServicesAfter  uint32                 `protobuf:"varint,5,opt,name=services_after,json=servicesAfter,proto3" json:"services_after,omitempty"`
 	BytesBefore    int64                  `protobuf:"varint,6,opt,name=bytes_before,json=bytesBefore,proto3" json:"bytes_before,omitempty"`
 	BytesAfter     int64                  `protobuf:"varint,7,opt,name=bytes_after,json=bytesAfter,proto3" json:"bytes_after,omitempty"`
+	LogBefore      float64                `protobuf:"fixed64,8,opt,name=log_before,json=logBefore,proto3" json:"log_before,omitempty"` // the share of the bytes a second that its log can take
+	LogAfter       float64                `protobuf:"fixed64,9,opt,name=log_after,json=logAfter,proto3" json:"log_after,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1033,6 +1087,20 @@ func (x *GroupForecast) GetBytesBefore() int64 {
 func (x *GroupForecast) GetBytesAfter() int64 {
 	if x != nil {
 		return x.BytesAfter
+	}
+	return 0
+}
+
+func (x *GroupForecast) GetLogBefore() float64 {
+	if x != nil {
+		return x.LogBefore
+	}
+	return 0
+}
+
+func (x *GroupForecast) GetLogAfter() float64 {
+	if x != nil {
+		return x.LogAfter
 	}
 	return 0
 }
@@ -1739,7 +1807,7 @@ type Autopilot struct {
 	Hot           float64                `protobuf:"fixed64,2,opt,name=hot,proto3" json:"hot,omitempty"`                                        // it relieves a group that stays busier than this
 	MovesPerHour  uint32                 `protobuf:"varint,3,opt,name=moves_per_hour,json=movesPerHour,proto3" json:"moves_per_hour,omitempty"` // its budget
 	BytesPerHour  int64                  `protobuf:"varint,4,opt,name=bytes_per_hour,json=bytesPerHour,proto3" json:"bytes_per_hour,omitempty"`
-	CoolDown      *durationpb.Duration   `protobuf:"bytes,5,opt,name=cool_down,json=coolDown,proto3" json:"cool_down,omitempty"`        // from the end of one of its orders to the next
+	CoolDown      *durationpb.Duration   `protobuf:"bytes,5,opt,name=cool_down,json=coolDown,proto3" json:"cool_down,omitempty"`        // from the end of its moves to or from a group until it next relieves that group
 	Rest          *durationpb.Duration   `protobuf:"bytes,6,opt,name=rest,proto3" json:"rest,omitempty"`                                // it leaves a service alone for this long after any move
 	MovesSpent    uint32                 `protobuf:"varint,7,opt,name=moves_spent,json=movesSpent,proto3" json:"moves_spent,omitempty"` // in the last hour
 	BytesSpent    int64                  `protobuf:"varint,8,opt,name=bytes_spent,json=bytesSpent,proto3" json:"bytes_spent,omitempty"`
@@ -2217,9 +2285,10 @@ func (x *PlanRequest_Busiest) GetTo() uint32 {
 // Rebalance finds the cheapest moves that cool the hot groups.
 type PlanRequest_Rebalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hot           float64                `protobuf:"fixed64,1,opt,name=hot,proto3" json:"hot,omitempty"`                          // a group busier than this is hot; the default is 0.75
-	MaxMoves      uint32                 `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3" json:"max_moves,omitempty"` // 0 is no limit
-	MaxBytes      int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // 0 is no limit
+	Hot           float64                `protobuf:"fixed64,1,opt,name=hot,proto3" json:"hot,omitempty"`                                    // a group busier than this is hot; the default is 0.75
+	MaxMoves      uint32                 `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3" json:"max_moves,omitempty"`           // 0 is no limit
+	MaxBytes      int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`           // 0 is no limit
+	Even          PlanRequest_Even       `protobuf:"varint,4,opt,name=even,proto3,enum=meridian.v1.PlanRequest_Even" json:"even,omitempty"` // instead, fill the groups that have clearly less of this than the others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,6 +2342,13 @@ func (x *PlanRequest_Rebalance) GetMaxBytes() int64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *PlanRequest_Rebalance) GetEven() PlanRequest_Even {
+	if x != nil {
+		return x.Even
+	}
+	return PlanRequest_EVEN_UNSPECIFIED
 }
 
 var File_api_v1_moves_proto protoreflect.FileDescriptor
@@ -2358,7 +2434,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04time\x122\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1a.meridian.v1.GroupForecastR\x06groups\x12\x1b\n" +
-	"\bwarnings\x18\xc0\x02 \x03(\tR\bwarnings\"\xf9\x01\n" +
+	"\bwarnings\x18\xc0\x02 \x03(\tR\bwarnings\"\xb5\x02\n" +
 	"\rGroupForecast\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vbusy_before\x18\x02 \x01(\x01R\n" +
@@ -2369,7 +2445,10 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x0eservices_after\x18\x05 \x01(\rR\rservicesAfter\x12!\n" +
 	"\fbytes_before\x18\x06 \x01(\x03R\vbytesBefore\x12\x1f\n" +
 	"\vbytes_after\x18\a \x01(\x03R\n" +
-	"bytesAfter\"l\n" +
+	"bytesAfter\x12\x1d\n" +
+	"\n" +
+	"log_before\x18\b \x01(\x01R\tlogBefore\x12\x1b\n" +
+	"\tlog_after\x18\t \x01(\x01R\blogAfter\"l\n" +
 	"\x0fMoveBackRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x17\n" +
@@ -2402,7 +2481,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x11_bytes_per_second\"j\n" +
 	"\rSteerResponse\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +
-	"\brefusals\x18\x02 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\"\xdb\x02\n" +
+	"\brefusals\x18\x02 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\"\xdf\x03\n" +
 	"\vPlanRequest\x12<\n" +
 	"\abusiest\x18\x01 \x01(\v2 .meridian.v1.PlanRequest.BusiestH\x00R\abusiest\x12B\n" +
 	"\trebalance\x18\x02 \x01(\v2\".meridian.v1.PlanRequest.RebalanceH\x00R\trebalance\x12\x16\n" +
@@ -2411,11 +2490,18 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\rH\x00R\x02to\x88\x01\x01B\x05\n" +
-	"\x03_to\x1aW\n" +
+	"\x03_to\x1a\x8a\x01\n" +
 	"\tRebalance\x12\x10\n" +
 	"\x03hot\x18\x01 \x01(\x01R\x03hot\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytesB\x06\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x121\n" +
+	"\x04even\x18\x04 \x01(\x0e2\x1d.meridian.v1.PlanRequest.EvenR\x04even\"N\n" +
+	"\x04Even\x12\x14\n" +
+	"\x10EVEN_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tEVEN_LOAD\x10\x01\x12\x11\n" +
+	"\rEVEN_SERVICES\x10\x02\x12\x0e\n" +
+	"\n" +
+	"EVEN_BYTES\x10\x03B\x06\n" +
 	"\x04goal\"\xa6\x01\n" +
 	"\fPlanResponse\x12,\n" +
 	"\x05moves\x18\x01 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x121\n" +
@@ -2492,86 +2578,88 @@ func file_api_v1_moves_proto_rawDescGZIP() []byte {
 	return file_api_v1_moves_proto_rawDescData
 }
 
-var file_api_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_v1_moves_proto_goTypes = []any{
 	(Phase)(0),                    // 0: meridian.v1.Phase
-	(*Move)(nil),                  // 1: meridian.v1.Move
-	(*Step)(nil),                  // 2: meridian.v1.Step
-	(*Receipt)(nil),               // 3: meridian.v1.Receipt
-	(*Placement)(nil),             // 4: meridian.v1.Placement
-	(*Swap)(nil),                  // 5: meridian.v1.Swap
-	(*OrderRequest)(nil),          // 6: meridian.v1.OrderRequest
-	(*OrderResponse)(nil),         // 7: meridian.v1.OrderResponse
-	(*Refusal)(nil),               // 8: meridian.v1.Refusal
-	(*Forecast)(nil),              // 9: meridian.v1.Forecast
-	(*GroupForecast)(nil),         // 10: meridian.v1.GroupForecast
-	(*MoveBackRequest)(nil),       // 11: meridian.v1.MoveBackRequest
-	(*ListMovesRequest)(nil),      // 12: meridian.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),     // 13: meridian.v1.ListMovesResponse
-	(*CancelRequest)(nil),         // 14: meridian.v1.CancelRequest
-	(*CancelResponse)(nil),        // 15: meridian.v1.CancelResponse
-	(*SteerRequest)(nil),          // 16: meridian.v1.SteerRequest
-	(*SteerResponse)(nil),         // 17: meridian.v1.SteerResponse
-	(*PlanRequest)(nil),           // 18: meridian.v1.PlanRequest
-	(*PlanResponse)(nil),          // 19: meridian.v1.PlanResponse
-	(*PinRequest)(nil),            // 20: meridian.v1.PinRequest
-	(*PinResponse)(nil),           // 21: meridian.v1.PinResponse
-	(*Autopilot)(nil),             // 22: meridian.v1.Autopilot
-	(*GetAutopilotRequest)(nil),   // 23: meridian.v1.GetAutopilotRequest
-	(*SetAutopilotRequest)(nil),   // 24: meridian.v1.SetAutopilotRequest
-	(*WaitsRequest)(nil),          // 25: meridian.v1.WaitsRequest
-	(*WaitsResponse)(nil),         // 26: meridian.v1.WaitsResponse
-	(*Spell)(nil),                 // 27: meridian.v1.Spell
-	(*PlanRequest_Busiest)(nil),   // 28: meridian.v1.PlanRequest.Busiest
-	(*PlanRequest_Rebalance)(nil), // 29: meridian.v1.PlanRequest.Rebalance
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*Explanation)(nil),           // 31: meridian.v1.Explanation
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(PlanRequest_Even)(0),         // 1: meridian.v1.PlanRequest.Even
+	(*Move)(nil),                  // 2: meridian.v1.Move
+	(*Step)(nil),                  // 3: meridian.v1.Step
+	(*Receipt)(nil),               // 4: meridian.v1.Receipt
+	(*Placement)(nil),             // 5: meridian.v1.Placement
+	(*Swap)(nil),                  // 6: meridian.v1.Swap
+	(*OrderRequest)(nil),          // 7: meridian.v1.OrderRequest
+	(*OrderResponse)(nil),         // 8: meridian.v1.OrderResponse
+	(*Refusal)(nil),               // 9: meridian.v1.Refusal
+	(*Forecast)(nil),              // 10: meridian.v1.Forecast
+	(*GroupForecast)(nil),         // 11: meridian.v1.GroupForecast
+	(*MoveBackRequest)(nil),       // 12: meridian.v1.MoveBackRequest
+	(*ListMovesRequest)(nil),      // 13: meridian.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),     // 14: meridian.v1.ListMovesResponse
+	(*CancelRequest)(nil),         // 15: meridian.v1.CancelRequest
+	(*CancelResponse)(nil),        // 16: meridian.v1.CancelResponse
+	(*SteerRequest)(nil),          // 17: meridian.v1.SteerRequest
+	(*SteerResponse)(nil),         // 18: meridian.v1.SteerResponse
+	(*PlanRequest)(nil),           // 19: meridian.v1.PlanRequest
+	(*PlanResponse)(nil),          // 20: meridian.v1.PlanResponse
+	(*PinRequest)(nil),            // 21: meridian.v1.PinRequest
+	(*PinResponse)(nil),           // 22: meridian.v1.PinResponse
+	(*Autopilot)(nil),             // 23: meridian.v1.Autopilot
+	(*GetAutopilotRequest)(nil),   // 24: meridian.v1.GetAutopilotRequest
+	(*SetAutopilotRequest)(nil),   // 25: meridian.v1.SetAutopilotRequest
+	(*WaitsRequest)(nil),          // 26: meridian.v1.WaitsRequest
+	(*WaitsResponse)(nil),         // 27: meridian.v1.WaitsResponse
+	(*Spell)(nil),                 // 28: meridian.v1.Spell
+	(*PlanRequest_Busiest)(nil),   // 29: meridian.v1.PlanRequest.Busiest
+	(*PlanRequest_Rebalance)(nil), // 30: meridian.v1.PlanRequest.Rebalance
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*Explanation)(nil),           // 32: meridian.v1.Explanation
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
 }
 var file_api_v1_moves_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Move.phase:type_name -> meridian.v1.Phase
-	2,  // 1: meridian.v1.Move.timeline:type_name -> meridian.v1.Step
-	30, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
-	3,  // 3: meridian.v1.Move.receipt:type_name -> meridian.v1.Receipt
-	31, // 4: meridian.v1.Move.longest_wait:type_name -> meridian.v1.Explanation
-	32, // 5: meridian.v1.Move.ordered_at:type_name -> google.protobuf.Timestamp
+	3,  // 1: meridian.v1.Move.timeline:type_name -> meridian.v1.Step
+	31, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
+	4,  // 3: meridian.v1.Move.receipt:type_name -> meridian.v1.Receipt
+	32, // 4: meridian.v1.Move.longest_wait:type_name -> meridian.v1.Explanation
+	33, // 5: meridian.v1.Move.ordered_at:type_name -> google.protobuf.Timestamp
 	0,  // 6: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
-	32, // 7: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
-	30, // 8: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
-	30, // 9: meridian.v1.Receipt.mirror:type_name -> google.protobuf.Duration
-	4,  // 10: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
-	5,  // 11: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
-	1,  // 12: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
-	8,  // 13: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
-	9,  // 14: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 15: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
-	10, // 16: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
-	30, // 17: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 18: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
-	1,  // 19: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
-	8,  // 20: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
-	1,  // 21: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
-	8,  // 22: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
-	28, // 23: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
-	29, // 24: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
-	4,  // 25: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
-	9,  // 26: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 27: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
-	30, // 28: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
-	32, // 29: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
-	30, // 30: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
-	30, // 31: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
-	30, // 32: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
-	27, // 33: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
-	30, // 34: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
-	32, // 35: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
-	30, // 36: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 7: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
+	31, // 8: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
+	31, // 9: meridian.v1.Receipt.mirror:type_name -> google.protobuf.Duration
+	5,  // 10: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
+	6,  // 11: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
+	2,  // 12: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
+	9,  // 13: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
+	10, // 14: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
+	31, // 15: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
+	11, // 16: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
+	31, // 17: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
+	2,  // 18: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
+	2,  // 19: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
+	9,  // 20: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
+	2,  // 21: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
+	9,  // 22: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
+	29, // 23: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
+	30, // 24: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
+	5,  // 25: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
+	10, // 26: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
+	31, // 27: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
+	31, // 28: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
+	33, // 29: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
+	31, // 30: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
+	31, // 31: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
+	31, // 32: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
+	28, // 33: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
+	31, // 34: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
+	33, // 35: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
+	31, // 36: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
+	1,  // 37: meridian.v1.PlanRequest.Rebalance.even:type_name -> meridian.v1.PlanRequest.Even
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_moves_proto_init() }
@@ -2595,7 +2683,7 @@ func file_api_v1_moves_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_moves_proto_rawDesc), len(file_api_v1_moves_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -219,12 +219,12 @@ func writeForecast(w io.Writer, dry *apiv1.OrderResponse) {
 		return
 	}
 	f := dry.Forecast
-	t := newTable(w, "GROUP", "CPU", "SERVICES", "STATE")
+	t := newTable(w, "GROUP", "CPU", "LOG", "SERVICES", "STATE")
 	for _, g := range f.GetGroups() {
 		if !slices.ContainsFunc(dry.Moves, func(m *apiv1.Move) bool { return m.Source == g.Group || m.Destination == g.Group }) {
 			continue
 		}
-		t.row(g.Group, change(percentText(g.BusyBefore), percentText(g.BusyAfter)),
+		t.row(g.Group, change(percentText(g.BusyBefore), percentText(g.BusyAfter)), change(percentText(g.LogBefore), percentText(g.LogAfter)),
 			change(countText(float64(g.ServicesBefore)), countText(float64(g.ServicesAfter))),
 			change(sizeText(g.BytesBefore), sizeText(g.BytesAfter)))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,18 +21,26 @@ func rebalanceCommand() *cobra.Command {
 		goal     apiv1.PlanRequest_Rebalance
 		maxBytes sizeFlag
 		apply    bool
+		even     string
 	)
 	cmd := &cobra.Command{
 		Use:   "rebalance",
 		Short: "Propose the cheapest moves that cool the hot groups",
 		Long: `Rebalance looks for the services that have the most load for the fewest bytes, and for
-groups with room for them. It leaves pinned services alone. Without --apply it moves nothing.`,
+groups with room for them. It leaves pinned services alone. Without --apply it moves nothing.
+
+With --even it fills the groups that have less than the others, such as a new one, though none is hot.`,
 		Example: `  meridian rebalance
-  meridian rebalance --hot 0.5 --max-bytes 1GiB --apply`,
+  meridian rebalance --hot 0.5 --max-bytes 1GiB --apply
+  meridian rebalance --even services --apply`,
 		Args: cobra.MatchAll(arguments(), aboveZero("hot", "max-moves", "max-bytes")),
 		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
 			o.dryRun = !apply
 			goal.MaxBytes = int64(maxBytes)
+			goal.Even = apiv1.PlanRequest_Even(apiv1.PlanRequest_Even_value["EVEN_"+strings.ToUpper(strings.TrimSpace(even))])
+			if r.cmd.Flags().Changed("even") && goal.Even == apiv1.PlanRequest_EVEN_UNSPECIFIED {
+				return misuse(r.cmd, fmt.Errorf("--even takes load, services or bytes, not %.40q", even))
+			}
 			err := o.pursue(ctx, r, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Rebalance_{Rebalance: &goal}})
 			if err == nil && !apply && o.save == "" && !r.json {
 				r.note("This is a proposal: --apply carries it out, and --save FILE keeps it for review.")
@@ -40,7 +49,8 @@ groups with room for them. It leaves pinned services alone. Without --apply it m
 		}),
 	}
 	cmd.Flags().BoolVar(&apply, "apply", false, "carry the moves out")
-	cmd.Flags().Float64Var(&goal.Hot, "hot", 0.75, "a group is hot if it is busy for more than this share of its time")
+	cmd.Flags().Float64Var(&goal.Hot, "hot", 0.75, "a group is hot if it uses more than this share of its time, or of its log's bandwidth")
+	cmd.Flags().StringVar(&even, "even", "", "even the groups out by load, services or bytes")
 	cmd.Flags().Uint32Var(&goal.MaxMoves, "max-moves", 0, "propose at most this many moves")
 	cmd.Flags().Var(&maxBytes, "max-bytes", "propose at most this much copying")
 	o.addFlags(cmd)
@@ -77,10 +87,13 @@ It may be interrupted and run again.`,
 			if err != nil {
 				return err
 			}
+			if state.Cancelled > 0 {
+				return r.say(state, "Group %d takes services again. Cancelled %s; the services that have left stay where they are.", group, counted(int(state.Cancelled), "move"))
+			}
 			return r.say(state, "Group %d takes services again.", group)
 		}),
 	}
-	cmd.Flags().BoolVar(&undo, "undo", false, "let the group take services again")
+	cmd.Flags().BoolVar(&undo, "undo", false, "let the group take services again, and cancel the drain's moves that are not committed")
 	o.addFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("undo", "dry-run")
 	cmd.MarkFlagsMutuallyExclusive("undo", "save")
@@ -279,7 +292,7 @@ With no argument or flag, this shows its settings and what it has spent;
 	f.Uint32Var(&moves, "moves-per-hour", 0, "order at most this many moves in any hour")
 	f.Var(&bytes, "bytes-per-hour", "and at most this much copying")
 	f.Var(&staged, "staged-bytes", "keep at most this much of one group staged; 0 stages nothing")
-	f.DurationVar(&coolDown, "cool-down", 0, "wait this long from the end of one order to the next")
+	f.DurationVar(&coolDown, "cool-down", 0, "leave a group alone for this long after its moves have ended")
 	f.DurationVar(&rest, "rest", 0, "leave a service alone for this long after it has moved")
 	return cmd
 }
@@ -298,7 +311,7 @@ func writeAutopilot(w io.Writer, a *apiv1.Autopilot) {
 	t.row("hot", "above "+percentText(a.Hot))
 	t.row("last hour", fmt.Sprintf("%d of %d moves, %s of %s", a.MovesSpent, a.MovesPerHour, sizeText(a.BytesSpent), sizeText(a.BytesPerHour)))
 	t.row("staged", "up to "+sizeText(a.GetStagedBytes())+" of each warm group")
-	t.row("cool-down", durationText(a.CoolDown.AsDuration())+" between orders")
+	t.row("cool-down", durationText(a.CoolDown.AsDuration())+" between orders for one group")
 	t.row("rest", durationText(a.Rest.AsDuration())+" between moves of one service")
 	if a.LastOrder != 0 {
 		t.row("last order", fmt.Sprintf("%d, at %s", a.LastOrder, timeText(a.LastOrderAt.AsTime())))

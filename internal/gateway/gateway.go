@@ -48,9 +48,10 @@ type Config struct {
 	Replicas int
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
-	// Learn, Generation, Retire, Known and Upgrader are those of admin.Config.
+	// Learn, Generation, Machine, Retire, Known and Upgrader are those of admin.Config.
 	Learn      func(*apiv1.DirectoryResponse) error
 	Generation func(grid.NodeID) uint32
+	Machine    func(grid.NodeID) string
 	Retire     func([]*apiv1.Group)
 	Known      func() []grid.GroupID
 	Upgrader   admin.Upgrader
@@ -121,7 +122,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg, strangers: newStrangers()}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
-		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
+		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
 		Upgrader: cfg.Upgrader,
 	})
 	var err error

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -38,6 +39,11 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	config.Generation = func(id grid.NodeID) uint32 {
 		known, _ := n.directory.Find(id)
 		return known.Generation
+	}
+	config.Machine = func(id grid.NodeID) string {
+		known, _ := n.directory.Find(id)
+		host, _, _ := net.SplitHostPort(known.Address)
+		return host
 	}
 	config.Retire, config.Known = n.follower.retired, n.knownGroups
 	config.Upgrader = n.surveyor

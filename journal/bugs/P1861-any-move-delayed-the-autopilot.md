@@ -6,7 +6,7 @@
 
 **The cause.** For 5 s after any arrival, the autopilot measured that group for a second before it planned.
 
-**The fix** ([`admin/latest.go`](../../internal/gateway/admin/latest.go)). It keeps its readings of the last second, and uses those that follow the arrival. If 0.2 s of them show no new load, it waits for no more.
+**The fix** ([`admin/latest.go`](../../internal/gateway/landscape/latest.go)). It keeps its readings of the last second, and uses those that follow the arrival. If 0.2 s of them show no new load, it waits for no more.
 The orders then came after 0.86, 0.81 and 0.80 s.
 
 **What it costs.** If a busy service has arrived in the last second, the order still waits for the rest of that second. A plan made sooner could overfill that group, which E126 forbids.

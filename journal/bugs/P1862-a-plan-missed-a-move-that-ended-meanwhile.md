@@ -6,7 +6,7 @@
 
 **The cause.** The moves were listed before that second, and those under way after it. One that ended in between was in neither list.
 
-**The fix** ([`admin/latest.go`](../../internal/gateway/admin/latest.go)). They are listed again at the end. If one has arrived, the plan measures once more. If yet another has, it uses that group only as a last resort.
+**The fix** ([`admin/latest.go`](../../internal/gateway/landscape/latest.go)). They are listed again at the end. If one has arrived, the plan measures once more. If yet another has, it uses that group only as a last resort.
 
 **What it costs.** Two more questions for each plan, and up to another second amid moves.
 

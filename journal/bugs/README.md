@@ -201,7 +201,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1840](P1840-replace-forgot-a-dead-hosts-zone.md): `replace` forgot a dead host's zone, and the leader zone.
 - [P2040](P2040-a-flipped-format-stopped-all-backups.md): one flipped bit in a manifest stopped all backups.
 - [P2041](P2041-deploys-kept-a-revival-from-ending.md): deploys kept a revival from ending.
-- [P2153](P2153-a-revival-chose-the-fullest-group.md): a revival that had lost its planned heir chose the fullest group (open).
+- [P2153](P2153-a-revival-chose-the-fullest-group.md): a revival that had lost its planned heir chose the fullest group.
 - [P2190](P2190-deploys-on-an-heir-stopped-a-revival.md): deploys on a planned heir made a revival fail.
 - [P2042](P2042-a-revival-piled-services-on-one-group.md): a revival piled services on one group.
 - [P2043](P2043-a-limit-of-zero-was-none.md): `rebalance` took a limit of 0 for none.
@@ -689,6 +689,13 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1633](P1633-a-plan-missed-an-old-moves-arrival.md): a plan missed the arrival of a move that was ordered long before.
 - [P1634](P1634-a-distant-backup-asked-for-one-page.md): a distant backup asked for one page at a time.
 - [P1635](P1635-a-resting-group-was-taken-for-idle.md): just after a move, a resting group was taken for idle.
+- [A1](A1-one-long-move-stopped-the-autopilot.md): one long move stopped the autopilot for all groups.
+- [A2](A2-a-full-log-was-never-relieved.md): a group that wrote too much was never relieved.
+- [A3](A3-plans-preferred-a-sick-group.md): plans preferred a sick group.
+- [A4](A4-deploy-picked-a-full-group.md): `deploy` picked a full group.
+- [A5](A5-a-plan-overrated-rarely-called-services.md): a plan overrated rarely called services.
+- [A6](A6-restarts-piled-the-leaders-in-one-zone.md): restarts piled the leaders in one zone.
+- [A7](A7-an-undone-drain-went-on.md): `drain --undo` left its moves running.
 
 ## Slips and omissions with no common cause
 

@@ -110,6 +110,8 @@ type Config struct {
 	Learn func(*apiv1.DirectoryResponse) error
 	// Generation, if set, returns that of the machine which the Router takes for a node. The registry may not know of it.
 	Generation func(grid.NodeID) uint32
+	// Machine, if set, returns the host on which a node runs.
+	Machine func(grid.NodeID) string
 	// Retire, if set, is told of retired groups, again and again, so that the node can refuse them after a restart too.
 	Retire func([]*apiv1.Group)
 	// Known, if set, returns the groups that the node has addresses of, without those that it knows to be retired.

@@ -236,7 +236,7 @@ func (s *Server) livesOf(ctx context.Context, group grid.GroupID) (*apiv1.TrustD
 // Drain closes a group, and says what is left to do.
 func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainRequest]) (*connect.Response[apiv1.DrainResponse], error) {
 	response := new(apiv1.DrainResponse)
-	err := s.submit(ctx, &request.Command{Kind: &request.Command_Drain{Drain: r.Msg}}, nil, commandTimeout)
+	err := s.submit(ctx, &request.Command{Kind: &request.Command_Drain{Drain: r.Msg}}, response, commandTimeout)
 	if err != nil || r.Msg.Undo {
 		return respond(response, err)
 	}
@@ -274,11 +274,12 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 // is told that a service is gone while the group could still answer for it. At that the other groups close their streams to it.
 func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
 	id := q.Group
-	unfit, acked := s.unfitHeirs(ctx, id), new(wrapperspb.UInt64Value)
+	unfit, avoid := s.unfitGroups(ctx)
+	acked := new(wrapperspb.UInt64Value)
 	if err := s.submit(WithKey(ctx, ""), &request.Command{Kind: &request.Command_ProbeGroup{ProbeGroup: id}}, acked, commandTimeout); err != nil {
 		return err
 	}
-	condemn := &request.Command{Acked: &acked.Value, Down: unfit, RevivalBackup: q.Backup, RetirementSignature: q.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
+	condemn := &request.Command{Acked: &acked.Value, Down: unfit, Avoid: avoid, RevivalBackup: q.Backup, RetirementSignature: q.Signature, Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
 	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, q)); err != nil {
 		return err
 	}
@@ -295,7 +296,7 @@ func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) er
 		err = errors.New("a gateway that is cut off may not have stopped yet")
 	}
 	if err == nil {
-		err = s.submit(ctx, &request.Command{Down: unfit, Kind: &request.Command_RetireGroup{RetireGroup: q}}, nil, commandTimeout)
+		err = s.submit(ctx, &request.Command{Down: unfit, Avoid: avoid, Kind: &request.Command_RetireGroup{RetireGroup: q}}, nil, commandTimeout)
 	}
 	if err == nil {
 		_, err = s.awaitHeard(ctx, id, func(r *control.Report) bool { return slices.Contains(r.GetRetired(), id) })
@@ -304,22 +305,6 @@ func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) er
 		return unavailable("the retirement has begun, and is not over (%v): keep the machines of group %d off, and run this again", err, id)
 	}
 	return nil
-}
-
-// unfitHeirs returns the groups whose disks have no room for a dead group's services.
-func (s *Server) unfitHeirs(ctx context.Context, dead uint32) (unfit []uint32) {
-	groups, _ := s.knownGroups(ctx)
-	for i, load := range inParallel(groups, func(g *apiv1.Group) *control.Load {
-		if g.Group == dead {
-			return nil
-		}
-		return s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
-	}) {
-		if load != nil && load.SpareDiskBytes != nil && load.GetSpareDiskBytes() <= 0 {
-			unfit = append(unfit, groups[i].Group)
-		}
-	}
-	return unfit
 }
 
 // isAwaited reports whether another group's retirement must wait for this one if it is silent. One that is condemned, and so has

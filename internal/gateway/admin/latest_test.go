@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/autopilot"
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
 	"meridian/internal/platform/process"
@@ -111,7 +113,7 @@ func (g gridAfterAMove) query(encoded []byte) *request.Response {
 }
 
 func (g gridAfterAMove) load(group grid.GroupID, q *control.LoadQuestion) *control.Load {
-	load := &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: time.Now().UnixNano()}}
+	load := &control.Load{Leading: &control.Leading{MeasuredNanos: int64(time.Hour)}, Totals: &control.ApplyTotals{ElapsedNanos: time.Now().UnixNano()}}
 	for id, s := range g.services {
 		if s.group != group {
 			continue
@@ -167,7 +169,8 @@ func TestARebalancingDoesNotOverfillAGroupThatTakesAServiceWhileItMeasures(t *te
 func TestTheAutopilotDoesNotOverfillAGroupThatHasJustTakenAService(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, orders := serverAfterAMove(t, filledJustNow...)
-		if err := (&autopilot{Server: s}).relieve(WithCaller(t.Context(), token.Claims{Subject: "autopilot"}), []uint32{0}, 0); err != nil {
+		pilot := autopilot.New(s.source(WithCaller(t.Context(), token.Claims{Subject: "autopilot"})), slog.New(slog.DiscardHandler))
+		if _, err := pilot.Relieve(map[uint32]*control.Load{0: nil}, 0); err != nil {
 			t.Fatal(err)
 		}
 		expectOneMoveToGroup2(t, (<-orders).Request.Moves)

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/balance"
+	"meridian/internal/gateway/landscape"
 	"meridian/internal/platform/process"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -38,7 +39,7 @@ func (s *Server) order(ctx context.Context, o *request.Order) (*apiv1.OrderRespo
 		loads, _ := s.loadsOf(hurried, addressesIn(o.Request))
 		cancel()
 		for _, load := range loads {
-			urgent := balance.Reading{Busy: load.GetBusy(), Waiting: load.GetWaiting(), Refusing: len(load.GetRefused()) > 0}.Overloaded()
+			urgent := balance.Reading{Busy: landscape.LoadOf(load), Waiting: load.GetWaiting(), Refusing: len(load.GetRefused()) > 0}.Overloaded()
 			for _, service := range load.GetTop() {
 				o.Sizes = append(o.Sizes, &request.Size{Service: service.Service, Bytes: service.Bytes, Load: service.Busy, Urgent: urgent})
 			}
@@ -67,12 +68,12 @@ func (s *Server) dryRun(ctx context.Context, o *request.Order) (*apiv1.OrderResp
 	for _, m := range response.Moves {
 		sources[m.Source] = true
 	}
-	land, err := s.landscape(ctx, func(group uint32) bool { return sources[group] })
+	land, err := s.reader(ctx).Read(func(group uint32) bool { return sources[group] }, nil)
 	if err != nil {
 		return nil, err
 	}
 	services := make(map[string]balance.Service)
-	for _, g := range land.grid {
+	for _, g := range land.Grid {
 		for _, service := range g.Services {
 			services[service.Address] = service
 		}
@@ -83,7 +84,7 @@ func (s *Server) dryRun(ctx context.Context, o *request.Order) (*apiv1.OrderResp
 		m.Bytes = moves[i].Bytes
 	}
 	registrys := response.Forecast.GetWarnings()
-	response.Forecast = land.forecast(moves, o.Request.BytesPerSecond)
+	response.Forecast = forecast(land, moves, o.Request.BytesPerSecond)
 	response.Forecast.Warnings = append(response.Forecast.Warnings, registrys...)
 	return response, nil
 }

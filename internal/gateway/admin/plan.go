@@ -13,7 +13,8 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/balance"
-	"meridian/internal/protocol/control"
+	"meridian/internal/gateway/landscape"
+	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -23,14 +24,6 @@ const maxPlanMoves = 50_000
 
 // usualPace is only for forecasts. The real rate follows the machines, and the callers' waits.
 var usualPace = balance.Pace{MoveBytesPerSecond: 128 << 20, GroupBytesPerSecond: 128 << 20, Slots: 512, Overhead: 500 * time.Millisecond}
-
-// A landscape is the grid as plans see it: the groups' loads, joined with what the registry knows.
-type landscape struct {
-	survey *request.Survey
-	grid   balance.Grid      // as it will be when the moves under way are done
-	ids    map[string]uint32 // of the services that are listed in it
-	silent []uint32          // groups that are left out of it
-}
 
 func (s *Server) survey(ctx context.Context, services bool, timeout time.Duration) (*request.Survey, error) {
 	survey := new(request.Survey)
@@ -57,95 +50,36 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	return survey, nil
 }
 
-// landscape lists the services of the groups that are of interest, and of those that are giving some away.
-func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bool) (*landscape, error) {
-	return s.landscapeSince(ctx, nil, ofInterest)
-}
-
-// landscapeSince takes the load of each group that has an earlier reading over just the time since then.
-func (s *Server) landscapeSince(ctx context.Context, earlier map[uint32]*control.Load, ofInterest func(group uint32) bool) (*landscape, error) {
-	survey, err := s.survey(ctx, true, queryTimeout)
-	if err != nil {
-		return nil, err
-	}
-	moving, giving := make(map[uint32]*request.Moving), make(map[uint32]bool)
-	for _, m := range survey.Moving {
-		moving[m.Service], giving[m.Source] = m, true
-	}
-	loads := inParallel(survey.Groups, func(g *apiv1.Group) *control.Load {
-		if ofInterest(g.Group) {
-			return since(earlier[g.Group], s.loadOfAll(ctx, g.Group, queryTimeout))
-		}
-		return s.load(ctx, g.Group, &control.LoadQuestion{All: giving[g.Group]}, glanceTimeout)
-	})
-	land, refused := &landscape{survey: survey, ids: make(map[string]uint32)}, s.turnedAway(ctx, loads)
-	var underWay []balance.Move
-	for i, g := range survey.Groups {
-		if loads[i] == nil {
-			land.silent = append(land.silent, g.Group)
-			continue
-		}
-		countOffered(loads[i], refused[g.Group])
-		group := groupOf(g, loads[i])
-		for _, load := range loads[i].Top {
-			service := balance.Service{Address: load.Address, Busy: load.Busy, Bytes: load.Bytes, Memory: load.RecordBytes, Module: moduleOf(loads[i].Modules, load.Module)}
-			_, service.Pinned = slices.BinarySearch(survey.Pinned, load.Service)
-			if m := moving[load.Service]; m.GetStaged() != nil {
-				service.Staged = &balance.Staged{To: m.Destination, Ready: m.Staged.Ready, Own: m.Staged.ByAutopilot}
-			} else if service.Fixed = m != nil; service.Fixed && m.Source == g.Group {
-				underWay = append(underWay, balance.Move{Service: service, From: m.Source, To: m.Destination})
-			}
-			group.Services, land.ids[load.Address] = append(group.Services, service), load.Service
-		}
-		group.Hides = scopeOf(ctx) != nil && len(group.Services) < group.Count
-		land.grid = append(land.grid, group)
-	}
-	land.grid = land.grid.After(underWay)
-	return land, nil
-}
-
-// groupOf leaves out the services.
-func groupOf(g *apiv1.Group, load *control.Load) balance.Group {
-	group := balance.Group{
-		ID: g.Group, Busy: load.Busy, Count: int(load.Services), Bytes: load.Bytes, Closed: g.Draining, Modules: modulesOf(load.Modules),
-		Memory: balance.Space{Used: load.RecordMemory.GetUsed(), Size: load.RecordMemory.GetSize()},
-	}
-	if load.SpareDiskBytes != nil {
-		group.Disk = balance.Space{Used: load.Bytes, Size: load.Bytes + max(load.GetSpareDiskBytes(), 1)}
-		group.Unstageable = load.UnstageableDiskBytes
-	}
-	return group
-}
-
-func (land *landscape) group(id uint32) (*balance.Group, error) {
-	if g := land.grid.Find(id); g != nil {
+func groupIn(land *landscape.Landscape, id uint32) (*balance.Group, error) {
+	if g := land.Grid.Find(id); g != nil {
 		return g, nil
 	}
-	if slices.Contains(land.silent, id) {
+	if slices.Contains(land.Silent, id) {
 		return nil, unavailable("group %d has not told its load: see meridian status", id)
 	}
 	return nil, errorf(connect.CodeNotFound, "there is no group %d", id)
 }
 
-func (land *landscape) forecast(moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
+func forecast(land *landscape.Landscape, moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
 	pace := usualPace
 	pace.MoveBytesPerSecond = cmp.Or(bytesPerSecond, pace.MoveBytesPerSecond)
-	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: land.grid.Warnings(moves)}
+	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: land.Grid.Warnings(moves)}
 	for _, m := range moves {
 		f.Bytes += m.ToCopy()
 	}
-	for _, group := range land.silent {
+	for _, group := range land.Silent {
 		if slices.ContainsFunc(moves, func(m balance.Move) bool { return m.From == group }) {
 			f.Warnings = append(f.Warnings, fmt.Sprintf("group %d doesn't answer: its services' sizes and loads are unknown, and they can't move until it is back", group))
 		} else if slices.ContainsFunc(moves, func(m balance.Move) bool { return m.To == group }) {
 			f.Warnings = append(f.Warnings, fmt.Sprintf("group %d doesn't answer: nothing can move there until it is back", group))
 		}
 	}
-	for i, after := range land.grid.After(moves) {
-		before := land.grid[i]
+	for i, after := range land.Grid.After(moves) {
+		before := land.Grid[i]
 		f.Groups = append(f.Groups, &apiv1.GroupForecast{
 			Group:      before.ID,
 			BusyBefore: before.Busy, BusyAfter: after.Busy,
+			LogBefore: before.Level(balance.Log), LogAfter: after.Level(balance.Log),
 			ServicesBefore: uint32(max(before.Count, 0)), ServicesAfter: uint32(max(after.Count, 0)),
 			BytesBefore: before.Bytes, BytesAfter: after.Bytes,
 		})
@@ -153,22 +87,14 @@ func (land *landscape) forecast(moves []balance.Move, bytesPerSecond int64) *api
 	return f
 }
 
-func (land *landscape) describe(p balance.Plan) *apiv1.PlanResponse {
+func describePlan(land *landscape.Landscape, p balance.Plan) *apiv1.PlanResponse {
 	if len(p.Moves) > maxPlanMoves {
 		p.Moves, p.Notes = p.Moves[:maxPlanMoves], append(p.Notes, "this is as much as one order takes: plan again afterwards")
 	}
-	for _, group := range land.silent {
+	for _, group := range land.Silent {
 		p.Notes = append(p.Notes, fmt.Sprintf("group %d has not told its load, and is left out", group))
 	}
-	return &apiv1.PlanResponse{Moves: placements(p), Forecast: land.forecast(p.Moves, 0), Notes: p.Notes}
-}
-
-func placements(p balance.Plan) []*apiv1.Placement {
-	moves := make([]*apiv1.Placement, len(p.Moves))
-	for i, m := range p.Moves {
-		moves[i] = &apiv1.Placement{Address: m.Address, Group: m.To}
-	}
-	return moves
+	return &apiv1.PlanResponse{Moves: landscape.Placements(p), Forecast: forecast(land, p.Moves, 0), Notes: p.Notes}
 }
 
 // Plan proposes moves.
@@ -185,12 +111,12 @@ func (s *Server) Plan(ctx context.Context, r *connect.Request[apiv1.PlanRequest]
 }
 
 // around returns the landscape with the services of one group, and that group.
-func (s *Server) around(ctx context.Context, id uint32) (*landscape, *balance.Group, error) {
-	land, err := s.landscape(ctx, func(group uint32) bool { return group == id })
+func (s *Server) around(ctx context.Context, id uint32) (*landscape.Landscape, *balance.Group, error) {
+	land, err := s.reader(ctx).Read(func(group uint32) bool { return group == id }, nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	group, err := land.group(id)
+	group, err := groupIn(land, id)
 	return land, group, err
 }
 
@@ -202,15 +128,57 @@ func (s *Server) planBusiest(ctx context.Context, goal *apiv1.PlanRequest_Busies
 	if err != nil {
 		return nil, err
 	}
-	among := land.grid
+	among := land.Grid
 	if goal.To != nil {
-		to, err := land.group(goal.GetTo())
+		to, err := groupIn(land, goal.GetTo())
 		if err != nil {
 			return nil, err
 		}
 		among = balance.Grid{*to}
 	}
-	return land.describe(among.Busiest(from, int(goal.Count))), nil
+	return describePlan(land, among.Busiest(from, int(goal.Count))), nil
+}
+
+var measuresToEven = map[apiv1.PlanRequest_Even]balance.Measure{
+	apiv1.PlanRequest_EVEN_LOAD: balance.ByLoad, apiv1.PlanRequest_EVEN_SERVICES: balance.ByServices, apiv1.PlanRequest_EVEN_BYTES: balance.ByBytes,
+}
+
+// knownLandscape lists all services. It gives new leaders time to measure their loads, once, unless those are few enough to do without.
+func (s *Server) knownLandscape(ctx context.Context) (*landscape.Landscape, error) {
+	const few = 8 // one in so many
+	all := func(uint32) bool { return true }
+	land, err := s.reader(ctx).ReadAfterMoves(all, nil)
+	if err != nil {
+		return nil, err
+	}
+	unknown := 0
+	for _, g := range land.Grid {
+		if g.Unknown {
+			unknown++
+		}
+	}
+	if few*unknown <= len(land.Grid) || !process.Sleep(ctx, landscape.KnownAfter) {
+		return land, nil
+	}
+	return s.reader(ctx).ReadAfterMoves(all, nil)
+}
+
+// unfitGroups returns the groups that should get no new or revived service, and those that should only if no other has room.
+func (s *Server) unfitGroups(ctx context.Context) (down, avoid []uint32) {
+	groups, _ := s.knownGroups(ctx)
+	var led balance.Grid
+	for i, load := range s.source(ctx).Loads(landscape.Glances(groups, electionTime)) {
+		if load.GetLeading() == nil { // the registry learns that only of a group that it has told something
+			down = append(down, groups[i].Group)
+		} else {
+			led = append(led, landscape.GroupOf(groups[i], load))
+		}
+	}
+	full, avoid := led.Shun(balance.DefaultHot)
+	if slices.ContainsFunc(led, func(g balance.Group) bool { return !g.Closed && !slices.Contains(full, g.ID) }) {
+		down = append(down, full...)
+	}
+	return down, avoid
 }
 
 func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Rebalance) (*apiv1.PlanResponse, error) {
@@ -222,11 +190,21 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
 	}
-	land, err := s.landscapeAfterMoves(ctx, nil, nil, func(uint32) bool { return true })
+	by, even := measuresToEven[goal.GetEven()]
+	if !even && goal.GetEven() != apiv1.PlanRequest_EVEN_UNSPECIFIED {
+		return nil, invalid("groups can be evened by load, services or bytes")
+	}
+	land, err := s.knownLandscape(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan := land.describe(land.grid.Rebalance(limits))
+	var moves balance.Plan
+	if even {
+		moves = land.Grid.Even(by, limits)
+	} else {
+		moves = land.Grid.Rebalance(limits)
+	}
+	plan := describePlan(land, moves)
 	plan.KeepOthers = true // it has judged the place of every service
 	return plan, nil
 }
@@ -236,5 +214,5 @@ func (s *Server) planDrain(ctx context.Context, id uint32) (*apiv1.PlanResponse,
 	if err != nil {
 		return nil, err
 	}
-	return land.describe(land.grid.Drain(from)), nil
+	return describePlan(land, land.Grid.Drain(from)), nil
 }

@@ -11,7 +11,6 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/process"
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/registry/request"
@@ -37,24 +36,10 @@ func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequ
 		r.Msg.Module = &apiv1.Module{Hash: hash}
 		c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
 		if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
-			c.Down = s.leaderless(ctx)
+			c.Down, c.Avoid = s.unfitGroups(ctx)
 		}
 		return s.submit(ctx, c, response, deployTimeout)
 	}))
-}
-
-// leaderless returns the groups for which no leader answers. The registry learns that only of one that it has told something.
-func (s *Server) leaderless(ctx context.Context) (down []uint32) {
-	groups, _ := s.knownGroups(ctx)
-	for i, report := range inParallel(groups, func(g *apiv1.Group) *control.Report {
-		report, _ := s.ask(ctx, grid.GroupID(g.Group), healthQuestion, electionTime)
-		return report
-	}) {
-		if report.GetHealth().GetRole() != "leader" {
-			down = append(down, groups[i].Group)
-		}
-	}
-	return down
 }
 
 // awaitFounding waits a little for a new grid's groups to be added, or its first services would all be placed

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/health"
+	"meridian/internal/gateway/landscape"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -86,7 +87,7 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	})
 	groups, survey := s.knownGroups(ctx)
 	learning.Wait()
-	refused := refusedOf(s.backlogs(ctx))
+	refused := landscape.RefusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
 		o := s.observeBy(ctx, g, &control.Question{Kind: healthQuestion.Kind, ProveDisks: r.Msg.ProveDisks && Caller(ctx).Tenant == ""})
 		o.At = o.At.Add(askerAhead)

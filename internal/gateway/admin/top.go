@@ -12,6 +12,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/health"
+	"meridian/internal/gateway/landscape"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/control"
 )
@@ -29,7 +30,7 @@ func (s *Server) Top(ctx context.Context, r *connect.Request[apiv1.TopRequest]) 
 	for _, b := range backlogs {
 		atGateway[b.Address] = b
 	}
-	refused := health.ByService(append(s.refusedByGroups(ctx, loads), refusedOf(backlogs)...))
+	refused := health.ByService(append(s.refusedByGroups(ctx, loads), landscape.RefusedOf(backlogs)...))
 	top := new(apiv1.TopResponse)
 	for _, group := range slices.Sorted(maps.Keys(loads)) {
 		load := loads[group]
@@ -107,15 +108,4 @@ func (s *Server) backlogs(ctx context.Context) []router.Backlog {
 		s.cfg.Router.Backlogs(func(backlogs []router.Backlog) { done(backlogs, nil) })
 	})
 	return backlogs
-}
-
-func refusedOf(backlogs []router.Backlog) (refused []*control.Refused) {
-	for _, b := range backlogs {
-		if b.RefusedLately > 0 {
-			refused = append(refused, &control.Refused{
-				Address: b.Address, Owner: uint32(b.Owner), Cause: control.Refused_GATEWAY, PerSecond: float64(b.RefusedLately),
-			})
-		}
-	}
-	return refused
 }

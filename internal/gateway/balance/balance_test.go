@@ -169,7 +169,7 @@ func BenchmarkRelief(b *testing.B) {
 	for name, plan := range map[string]func(Grid) Plan{
 		"rebalance": func(g Grid) Plan { return g.Rebalance(unlimited) },
 		"busiest": func(g Grid) (p Plan) {
-			for n := 1; g.After(p.Moves)[0].Busy > DefaultHot*cooledTo; n++ {
+			for n := 1; g.After(p.Moves)[0].Busy > marksOf(CPU, DefaultHot).cooled; n++ {
 				p = g.Busiest(&g[0], n)
 			}
 			return p

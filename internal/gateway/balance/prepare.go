@@ -1,6 +1,9 @@
 package balance
 
-import "math"
+import (
+	"maps"
+	"math"
+)
 
 const (
 	// warmFrom is the share of Limits.Hot from which a group is warm: three times its calls would overload it.
@@ -29,46 +32,54 @@ func (g *Group) stagingRoom() int64 {
 //
 // It also names the services whose copies the autopilot has no use for: their loads are half of what would get them staged, or less.
 func (g Grid) Prepare(limits Limits, perGroup int64) (p Plan, needless []string) {
-	room, copying := map[uint32]int64{}, map[uint32]int64{}
+	room := map[uint32]int64{}
 	for i := range g {
 		room[g[i].ID] = g[i].stagingRoom()
+	}
+	roomAtFirst := maps.Clone(room)
+	for i := range g {
 		for _, s := range g[i].Services {
 			if s.Staged != nil {
-				copying[s.Staged.To] += s.bytesTo(s.Staged.To)
+				room[s.Staged.To] -= s.bytesTo(s.Staged.To)
 			}
 		}
 	}
-	g = g.clone()
-	for i := range g {
-		from, left := &g[i], perGroup
-		surged, growth := g.clone(), 1/min(max(from.Busy, warmFrom*limits.Hot), 1)
-		for _, s := range from.Services {
-			if s.Staged == nil {
-				continue
-			}
-			if s.Staged.Own && (!from.Warm(limits.Hot/2) || s.Busy < stageFromShare/2*from.Busy || s.Bytes > left) {
+	d, c := g.newDraft(limits), filledMarks(limits.Hot)
+	for _, from := range d.groups {
+		left, load := perGroup, from.Busy
+		grown := func(s *Service) *Service {
+			surging := *s
+			surging.Busy /= min(max(load, warmFrom*limits.Hot), 1)
+			return &surging
+		}
+		carries := func(s *Service, share float64) bool { return from.takes(s, CPU) >= share*load }
+		warm, cold := from.Warm(limits.Hot), !from.Warm(limits.Hot/2)
+		for _, s := range from.busiestFirst(func(s *Service) bool { return s.Staged != nil }) {
+			if s.Staged.Own && (cold || !carries(s, stageFromShare/2) || s.Bytes > left) {
 				needless = append(needless, s.Address)
 			}
-			left, s.Busy = left-s.Bytes, s.Busy*growth
-			surged.shift(Move{s, from.ID, s.Staged.To})
-		}
-		for _, s := range from.busiestFirst(func(s Service) bool {
-			return from.Warm(limits.Hot) && room[from.ID] >= 0 && free(s) && s.Staged == nil && s.Bytes > stageAboveBytes && s.Busy >= stageFromShare*from.Busy
-		}) {
-			grown := s
-			grown.Busy *= growth
-			for j, to := range g {
-				surged[j].Closed = to.Closed || copying[to.ID]+s.Bytes > room[to.ID]
+			left -= s.Bytes
+			if to := d.find(s.Staged.To); to != nil {
+				d.move(grown(s), from, to)
 			}
-			to := surged.destination(from.ID, grown, limits.Hot*filledTo)
-			if to == nil || to.Busy+grown.Busy > limits.Hot*filledTo || s.Bytes > min(left, limits.Bytes) || len(p.Moves) >= limits.Moves {
+		}
+		staged := len(p.Moves)
+		for _, s := range from.busiestFirst(func(s *Service) bool {
+			return warm && roomAtFirst[from.ID] >= 0 && s.free() && s.Staged == nil && s.Bytes > stageAboveBytes && carries(s, stageFromShare)
+		}) {
+			surging := grown(s)
+			to := d.destination(from, surging, func(to *place) bool { return to.welcomes(from) && s.Bytes <= room[to.ID] && to.fits(surging, &c) })
+			if to == nil || s.Bytes > min(left, limits.Bytes) || len(p.Moves) >= limits.Moves {
 				continue
 			}
-			p.Moves = append(p.Moves, Move{s, from.ID, to.ID})
-			surged.shift(Move{grown, from.ID, to.ID})
-			g.Find(to.ID).Disk.Used += s.Bytes // groups seldom surge together, but all their copies take disk
-			copying[to.ID] += s.Bytes
+			p.Moves = append(p.Moves, Move{*s, from.ID, to.ID})
+			d.move(surging, from, to)
+			room[to.ID] -= s.Bytes
 			left, limits.Bytes = left-s.Bytes, limits.Bytes-s.Bytes
+		}
+		d.undo(0) // groups seldom surge together, but all their copies take disk
+		for _, m := range p.Moves[staged:] {
+			d.find(m.To).Disk.Used += m.Bytes
 		}
 	}
 	return p, needless

@@ -44,9 +44,9 @@ var fixed = map[string]string{
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
 	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.MaxMigrations instances.recordBytes instances.hotPlaces instances.tries
 		host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
-	"a real core's, of which the simulation has none":    `host.yieldWork`,
-	"a lease's, which only real gateways have":           `router.renewals`,
-	"the autopilot's, which runs outside the simulation": `registry.budgetPeriod registry.defaultStagedBytes registry.newAutopilot`,
+	"a real core's, of which the simulation has none": `host.yieldWork`,
+	"a lease's, which only real gateways have":        `router.renewals`,
+	"the autopilot's, which only scenarios run":       `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,
 }
 
 func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {

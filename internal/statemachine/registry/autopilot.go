@@ -10,7 +10,6 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -22,6 +21,10 @@ import (
 const (
 	budgetPeriod       = time.Hour
 	defaultStagedBytes = 8 << 30
+	// longestSpell is how long the autopilot waits for its moves before it plans for their groups again. It then takes them as done.
+	longestSpell = 10 * time.Second
+	// slownessLasts is how long a measure of a group's speed is believed. Its machines may have been crowded only for a while, or be replaced.
+	slownessLasts = time.Hour
 )
 
 // The autopilot starts off. On, it cools an overloaded group within seconds, with nobody watching. It is off because it moves
@@ -94,43 +97,81 @@ func (r *Registry) staysPut(s *record.Service) bool {
 	return s.Pinned || r.moves.Of(s.Id).GetView().GetPaused()
 }
 
-func (r *Registry) autopilotMayOrder(now grid.Time) error {
-	underWay := func(m *record.Move) bool {
-		if m.View.Order != r.state.Autopilot.View.LastOrder || m.View.Staged || m.View.Paused {
-			return false
+// cooling returns the groups that the autopilot must leave alone, since its moves have yet to show their effect there.
+func (r *Registry) cooling(now grid.Time) (groups []uint32) {
+	coolDown := r.state.Autopilot.View.CoolDown.AsDuration()
+	within := func(stamp int64, d time.Duration) bool { return stamp != 0 && now.Sub(grid.Time(stamp)) < d }
+	var running map[uint32]bool
+	for _, g := range r.state.Groups {
+		ordered := within(g.PilotedAt, max(longestSpell, coolDown))
+		if ordered && running == nil {
+			running = r.pilotedGroups()
 		}
-		return moves.Undecided(m) || !r.moves.Stalled(m) // no timeout ends one that is committed
+		if ordered && running[g.Id] || within(g.PilotEndedAt, coolDown) {
+			groups = append(groups, g.Id)
+		}
 	}
-	switch a := r.state.Autopilot; {
-	case !a.View.On:
+	return groups
+}
+
+// pilotedGroups returns both ends of the autopilot's moves that are under way.
+func (r *Registry) pilotedGroups() map[uint32]bool {
+	groups := map[uint32]bool{}
+	for _, m := range r.moves.Active() {
+		if v := m.View; v.ByAutopilot && !v.Staged && !v.Paused {
+			groups[v.Source], groups[v.Destination] = true, true
+		}
+	}
+	return groups
+}
+
+// surveyAutopilot adds what the autopilot goes by to a survey.
+func (r *Registry) surveyAutopilot(s *request.Survey, now grid.Time) {
+	s.Autopilot, s.Cooling = r.describeAutopilot(now), r.cooling(now)
+	for _, g := range r.state.Groups {
+		if g.SlownessAt != 0 && now.Sub(grid.Time(g.SlownessAt)) < slownessLasts {
+			s.Slow = append(s.Slow, &request.Slowness{Group: g.Id, Factor: g.Slowness})
+		}
+	}
+}
+
+func (r *Registry) vetAutopilot(o *request.Order, moves []*record.Move) error {
+	now := r.env.Now
+	v, cost, cooling := r.describeAutopilot(now), r.spending(moves), r.cooling(now)
+	switch {
+	case !v.On:
 		return conflict("the autopilot is off")
-	case a.Running > 0 && slices.ContainsFunc(r.moves.Active(), underWay) || a.EndedAt != 0 && now.Sub(grid.Time(a.EndedAt)) < a.View.CoolDown.AsDuration():
-		return conflict("the autopilot is cooling down after order %d", a.View.LastOrder)
+	case slices.ContainsFunc(moves, func(m *record.Move) bool { return slices.Contains(cooling, m.View.Source) }):
+		return conflict("the autopilot is cooling down after order %d", v.LastOrder)
+	case o.GetAutopilotAfter() != v.LastOrder:
+		return conflict("another gateway's autopilot has given order %d since", v.LastOrder)
+	case uint64(v.MovesSpent)+uint64(cost.Moves) > uint64(v.MovesPerHour) || cost.Bytes > max(v.BytesPerHour-v.BytesSpent, 0):
+		return conflict("the order is beyond the autopilot's budget")
+	case slices.ContainsFunc(o.Slow, func(s *request.Slowness) bool { return r.group(s.Group) == nil || !(s.Factor >= 1) }):
+		return invalid("a slowness is of a group of the grid, and at least 1")
+	}
+	for _, m := range moves {
+		s := r.services[m.Service-1]
+		takenBack := s.TrialPrice > 0 && slices.ContainsFunc(o.Slow, func(slow *request.Slowness) bool { return slow.Group == s.Owner })
+		switch staged := r.moves.Of(s.Id).GetView(); {
+		case s.Pinned || r.resting(s, now) && !takenBack:
+			return conflict("%q is pinned, or has moved lately", s.Address)
+		case r.staysPut(s):
+			return conflict("the move of %q is paused", s.Address)
+		case staged.GetStaged() && !staged.ByAutopilot && staged.Destination != m.View.Destination:
+			return conflict("an operator has staged %q on group %d", s.Address, staged.Destination)
+		}
 	}
 	return nil
 }
 
-func (r *Registry) vetAutopilot(after uint64, moves []*record.Move) error {
-	if err := r.autopilotMayOrder(r.env.Now); err != nil {
-		return err
+// trialPrice returns the forecast that a move keeps, by which it can be taken back. One that takes another back keeps none, so a service
+// moves at most twice in one rest.
+func (r *Registry) trialPrice(o *request.Order, s *record.Service, size *request.Size) float64 {
+	if o.AutopilotAfter == nil || r.resting(s, r.env.Now) || !(size.GetPrice() > 0) {
+		return 0
 	}
-	v, cost := r.describeAutopilot(r.env.Now), r.spending(moves)
-	if after != v.LastOrder {
-		return conflict("another gateway's autopilot has given order %d since", v.LastOrder)
-	}
-	if uint64(v.MovesSpent)+uint64(cost.Moves) > uint64(v.MovesPerHour) || cost.Bytes > max(v.BytesPerHour-v.BytesSpent, 0) {
-		return conflict("the order is beyond the autopilot's budget")
-	}
-	for _, m := range moves {
-		if s := r.services[m.Service-1]; s.Pinned || r.resting(s, r.env.Now) {
-			return conflict("%q is pinned, or has moved lately", s.Address)
-		} else if r.staysPut(s) {
-			return conflict("the move of %q is paused", s.Address)
-		} else if v := r.moves.Of(s.Id).GetView(); v.GetStaged() && !v.ByAutopilot && v.Destination != m.View.Destination {
-			return conflict("an operator has staged %q on group %d", s.Address, v.Destination)
-		}
-	}
-	return nil
+	return size.Price
 }
 
 // spending prices moves that are about to be launched. Staging one costs its bytes, and finishing it costs a move.
@@ -147,11 +188,21 @@ func (r *Registry) spending(moves []*record.Move) *record.Spending {
 	return s
 }
 
-func (r *Registry) chargeAutopilot(order uint64, cost *record.Spending) {
+// chargeAutopilot notes an order that has been launched.
+func (r *Registry) chargeAutopilot(o *request.Order, order uint64, moves []*record.Move, cost *record.Spending) {
 	a := r.state.Autopilot
 	a.Spent = slices.DeleteFunc(a.Spent, func(s *record.Spending) bool { return lapsed(s, r.env.Now) })
 	a.Spent = append(a.Spent, cost)
-	a.Running, a.View.LastOrder, a.View.LastOrderAt = cost.Moves, order, r.now()
+	a.View.LastOrder, a.View.LastOrderAt = order, r.now()
+	for _, m := range moves {
+		if v := m.View; !v.Staged {
+			r.group(v.Source).PilotedAt, r.group(v.Destination).PilotedAt = cost.At, cost.At
+		}
+	}
+	for _, slow := range o.Slow {
+		g := r.group(slow.Group)
+		g.Slowness, g.SlownessAt = slow.Factor, cost.At
+	}
 }
 
 // unstageForAutopilot drops those of the autopilot's staged copies that it names, or may no longer use.
@@ -164,8 +215,7 @@ func (r *Registry) unstageForAutopilot(named []uint64) {
 }
 
 func (r *Registry) autopilotMoveEnded(v *apiv1.Move) {
-	if a := r.state.Autopilot; v.Order == a.View.LastOrder && !v.Staged {
-		a.Running--
-		a.EndedAt = int64(r.env.Now)
+	if now := int64(r.env.Now); v.ByAutopilot && !v.Staged {
+		r.group(v.Source).PilotEndedAt, r.group(v.Destination).PilotEndedAt = now, now
 	}
 }

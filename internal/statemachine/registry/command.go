@@ -86,7 +86,7 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 	case *request.Command_AddGroup:
 		return r.addGroup(c, kind.AddGroup)
 	case *request.Command_Drain:
-		return nil, r.drain(c, kind.Drain)
+		return r.drain(c, kind.Drain)
 	case *request.Command_ProbeGroup:
 		return r.probe(kind.ProbeGroup), nil
 	case *request.Command_CondemnGroup:

@@ -156,6 +156,7 @@ func (r *Registry) place(c *request.Command, services []*apiv1.NewService, modul
 			named[i] = r.group(s.GetGroup())
 		}
 	}
+	room.Avoid = c.Avoid
 	return room.Place(named, open, module)
 }
 

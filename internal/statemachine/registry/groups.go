@@ -9,6 +9,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -227,7 +228,21 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 }
 
 // drain closes a group to new services, or opens it again. The moves that empty it are ordinary orders.
-func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
+func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) (*apiv1.DrainResponse, error) {
+	response := new(apiv1.DrainResponse)
+	if err := r.setDraining(c, d); err != nil || !d.Undo {
+		return response, err
+	}
+	for _, m := range r.movesOfGroup(d.Group) {
+		if m.OfDrain && m.View.Source == d.Group && moves.Undecided(m) {
+			r.moves.Abort(m, "the drain was undone by %.64s", c.Subject)
+			response.Cancelled++
+		}
+	}
+	return response, nil
+}
+
+func (r *Registry) setDraining(c *request.Command, d *apiv1.DrainRequest) error {
 	g, err := r.member(d.Group)
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ func (g gridOfMoves) Reassign(s *record.Service, v *apiv1.Move) {
 	}
 	r.state.Version++
 	s.Owner, s.MovedAt = v.Destination, int64(r.env.Now)
+	s.TrialPrice = r.moves.Of(s.Id).GetPrice()
 	s.Epoch++
 	if !s.Deleted {
 		r.group(v.Source).Services--

@@ -43,7 +43,7 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 		err = d.checkPreview()
 	}
 	if err == nil && o.AutopilotAfter != nil {
-		err = r.vetAutopilot(o.GetAutopilotAfter(), d.moves)
+		err = r.vetAutopilot(o, d.moves)
 	}
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 	order.Refusals = d.refusals
 	launched := r.launch(c, order, d.moves)
 	if o.AutopilotAfter != nil && order.Id != 0 {
-		r.chargeAutopilot(order.Id, cost)
+		r.chargeAutopilot(o, order.Id, launched, cost)
 	}
 	response.Order, response.Moves = order.Id, r.moves.Views(launched)
 	return response, nil
@@ -154,6 +154,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 		RateLimit: d.order.Request.GetBytesPerSecond(), Staged: d.order.Request.GetStage(), ByAutopilot: d.order.AutopilotAfter != nil,
 	}
 	m := &record.Move{Service: s.Id, View: view, Load: size.GetLoad(), Urgent: size.GetUrgent() && !view.Staged}
+	m.Price, m.OfDrain = d.r.trialPrice(d.order, s, size), d.r.group(s.Owner).Draining && !view.Staged
 	if d.r.moves.StagedFor(m) != nil { // it has its room already
 		return m, nil
 	}

@@ -125,7 +125,6 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 	now := max(r.env.Now, r.env.SteadyAt(grid.Time(q.Now)))
 	s := &request.Survey{
 		Version: r.state.Version, Groups: r.directory().Groups, Backups: r.state.Backups,
-		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,
 		Acked: map[uint32]uint64{}, Owed: map[uint32]uint64{},
 	}
 	for _, g := range r.state.Groups {
@@ -137,6 +136,7 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 			}
 		}
 	}
+	r.surveyAutopilot(s, now)
 	r.moves.Survey(s, q.Services)
 	s.Migrations = r.waitingMigrations()
 	if !q.Services {
@@ -153,6 +153,9 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 		}
 		if r.resting(service, now) {
 			s.Resting = append(s.Resting, service.Id)
+			if service.TrialPrice > 0 {
+				s.Trials = append(s.Trials, &request.Trial{Service: service.Id, Price: service.TrialPrice})
+			}
 		}
 	}
 	return s

@@ -46,7 +46,7 @@ func (r *Registry) describeLoss(group uint32, loss *apiv1.BackupResponse) {
 	}
 }
 
-// planRevivals finds room for a dead group's services, and sends their heirs the modules. It changes no row.
+// planRevivals finds room for a dead group's services, notes their heirs, and sends those the modules. It changes no row.
 func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals []revival, err error) {
 	backup := cmp.Or(c.RevivalBackup, c.GetRetireGroup().GetBackup())
 	if len(backup) > maxNameBytes {
@@ -69,11 +69,13 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 	if fit := slices.DeleteFunc(slices.Clone(heirs), func(heir *record.Group) bool { return slices.Contains(c.Down, heir.Id) }); len(fit) > 0 {
 		heirs = fit
 	}
-	room.Revival = true
-	if g.Condemned { // the heirs were sent their modules then. Were each deploy since to change them, they might never all be ready
+	room.Revival, room.Avoid = true, c.Avoid
+	if !g.Condemned {
+		g.Heirs = nil // of a try that was refused
+	} else { // the heirs were sent their modules then. Were each deploy since to change them, they might never all be ready
 		room.Preferred = func(heir *record.Group, module []byte) bool {
 			i, sent := findDelivery(heir, module)
-			return sent && !heir.Modules[i].Dropping
+			return sent && !heir.Modules[i].Dropping && slices.Contains(g.Heirs, heir.Id)
 		}
 	}
 	for _, module := range slices.Sorted(maps.Keys(byModule)) {
@@ -87,6 +89,9 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 	}
 	for _, v := range revivals {
 		r.sendModule(v.heir, v.service.Module)
+		if i, planned := slices.BinarySearch(g.Heirs, v.heir); !planned {
+			g.Heirs = slices.Insert(g.Heirs, i, v.heir)
+		}
 	}
 	return revivals, nil
 }

@@ -10,7 +10,6 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/testing/knownbug"
 )
 
 // S1561. Each group has one service, with a module of its own that fills its budget.
@@ -151,10 +150,8 @@ func TestDeploysOnAPlannedHeirDoNotChangeIt(t *testing.T) {
 	wantServices(t, h, 0, 3, 0)
 }
 
+// P2153.
 func TestAFullGroupDoesNotInheritBecauseItHasTheModule(t *testing.T) {
-	if knownbug.Open(t, "P2153", `not a refusal with "group 2 has yet to compile"`) {
-		return
-	}
 	h := withOwnModulesOnGroup0(t, 4, 1)
 	must(0, errors.Join(h.operate(`deploy{module{code:"own0"} services{address:"a" group:3} services{address:"b" group:3}}`),
 		h.operate(`revival_backup:"b" condemn_group:0`), h.operate(`drain{group:1}`)))(t)

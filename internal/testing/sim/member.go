@@ -126,12 +126,26 @@ func (m *member) load(code []byte) (sandbox.Program, error) {
 	switch {
 	case !ok:
 		return m.s.load(code)
+	case m.hardware.Pace > 0:
+		program = paced{program, m}
 	case m.s.wrap != nil:
 		program = m.s.wrap(program)
 	case m.s.setup.wide != nil:
 		program = watched{program, m}
 	}
 	return &retractable{Program: program, m: m}, nil
+}
+
+// A paced program takes time on its member's machine.
+type paced struct {
+	sandbox.Program
+	m *member
+}
+
+func (p paced) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
+	used, err := p.Program.Run(h, m, fuel)
+	p.m.s.Spend(time.Duration(p.m.hardware.Pace*float64(used/sandbox.FuelPerMicrosecond)) * time.Microsecond)
+	return used, err
 }
 
 func (m *member) running() bool { return m.life != nil && !m.life.Ended() }

@@ -65,5 +65,6 @@ func (c *Coordinator) finish(m, wanted *record.Move, order uint64) {
 	v.Staged, v.Ready, v.ByAutopilot = false, false, wanted.View.ByAutopilot
 	v.StagedOrder, v.Order, v.OrderedAt = v.Order, order, Timestamp(c.env)
 	m.Load, m.Urgent = max(m.Load, wanted.Load), wanted.Urgent
+	m.Price, m.OfDrain = wanted.Price, wanted.OfDrain
 	c.Steer(m, nil, &wanted.View.RateLimit)
 }

@@ -26,6 +26,8 @@ type Room struct {
 	Revival bool // what is vetted next is a revival of services that the grid had already, so no budget refuses them
 	// Preferred, if set, names the groups that Place chooses among while one of them has room for a module's service.
 	Preferred func(g *record.Group, module []byte) bool
+	// Avoid names the groups that it otherwise chooses last. The planner has found them hot, sick or short of room.
+	Avoid []uint32
 
 	limits   *limits.Shared
 	use      *ModuleUse
@@ -126,25 +128,37 @@ func (r *Room) held(group uint32) int64 {
 	return own.memory
 }
 
-// Place returns a group for each new service of a module: the one that is named for it, or if that is nil the emptiest
-// of the open groups that has room for the module.
+// Place returns a group for each new service of a module: the one that is named for it, or if that is nil the best of the open groups
+// that has room for it. Of equally good ones, that is the one with the fewest services.
 func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, error) {
 	roomy, noRoom := r.withRoom(open, module, false)
 	if len(roomy) == 0 && r.Revival {
 		roomy, noRoom = r.withRoom(open, module, true)
 	}
-	preferred := slices.DeleteFunc(slices.Clone(roomy), func(g *record.Group) bool { return r.Preferred == nil || !r.Preferred(g, module) })
+	var ranks [grid.MaxGroups]int
+	for _, g := range roomy {
+		ranks[g.Id] = r.rank(g, module)
+	}
+	better := func(a, b *record.Group) int {
+		return cmp.Or(cmp.Compare(ranks[a.Id], ranks[b.Id]), cmp.Compare(a.Services+r.placed[a.Id], b.Services+r.placed[b.Id]))
+	}
 	places, service := make([]uint32, len(named)), &record.Service{Module: module}
 	for i, g := range named {
-		if g == nil && len(roomy) == 0 {
-			return nil, noRoom
-		} else if g == nil {
-			if g = r.emptiest(preferred); g == nil || r.Vet(g, module) != nil {
-				g = r.emptiest(roomy)
+		if g != nil {
+			if err := r.Vet(g, module); err != nil {
+				return nil, err
 			}
 		}
-		if err := r.Vet(g, module); err != nil {
-			return nil, err
+		for g == nil {
+			if len(roomy) == 0 {
+				return nil, noRoom
+			}
+			best := slices.MinFunc(roomy, better)
+			if err := r.Vet(best, module); err != nil {
+				roomy, noRoom = slices.DeleteFunc(roomy, func(g *record.Group) bool { return g == best }), err
+			} else {
+				g = best
+			}
 		}
 		places[i] = g.Id
 		r.placed[g.Id]++
@@ -153,12 +167,15 @@ func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, erro
 	return places, nil
 }
 
-// emptiest returns nil if there are no groups.
-func (r *Room) emptiest(groups []*record.Group) *record.Group {
-	if len(groups) == 0 {
-		return nil
+// rank is lowest for the best groups.
+func (r *Room) rank(g *record.Group, module []byte) int {
+	switch {
+	case r.Preferred != nil && r.Preferred(g, module):
+		return 0
+	case !slices.Contains(r.Avoid, g.Id):
+		return 1
 	}
-	return slices.MinFunc(groups, func(a, b *record.Group) int { return cmp.Compare(a.Services+r.placed[a.Id], b.Services+r.placed[b.Id]) })
+	return 2
 }
 
 // withRoom returns the groups that have room for a module, and what to say if there is none.

@@ -1918,8 +1918,6 @@ type Autopilot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          *v1.Autopilot          `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`                         // without what it has spent
 	Spent         []*Spending            `protobuf:"bytes,2,rep,name=spent,proto3" json:"spent,omitempty"`                       // in the last hour
-	Running       uint32                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`                  // moves of its last order
-	EndedAt       int64                  `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`   // the stamp when the last of them ended
 	SetAsOf       uint64                 `protobuf:"varint,5,opt,name=set_as_of,json=setAsOf,proto3" json:"set_as_of,omitempty"` // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1967,20 +1965,6 @@ func (x *Autopilot) GetSpent() []*Spending {
 		return x.Spent
 	}
 	return nil
-}
-
-func (x *Autopilot) GetRunning() uint32 {
-	if x != nil {
-		return x.Running
-	}
-	return 0
-}
-
-func (x *Autopilot) GetEndedAt() int64 {
-	if x != nil {
-		return x.EndedAt
-	}
-	return 0
 }
 
 func (x *Autopilot) GetSetAsOf() uint64 {
@@ -2267,13 +2251,11 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04Memo\x126\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12:\n" +
-	"\vunconfirmed\x18\x03 \x01(\v2\x18.meridian.record.PendingR\vunconfirmed\"\xb9\x01\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x18.meridian.record.PendingR\vunconfirmed\"\x90\x01\n" +
 	"\tAutopilot\x12*\n" +
 	"\x04view\x18\x01 \x01(\v2\x16.meridian.v1.AutopilotR\x04view\x12/\n" +
-	"\x05spent\x18\x02 \x03(\v2\x19.meridian.record.SpendingR\x05spent\x12\x18\n" +
-	"\arunning\x18\x03 \x01(\rR\arunning\x12\x19\n" +
-	"\bended_at\x18\x04 \x01(\x03R\aendedAt\x12\x1a\n" +
-	"\tset_as_of\x18\x05 \x01(\x04R\asetAsOf\"F\n" +
+	"\x05spent\x18\x02 \x03(\v2\x19.meridian.record.SpendingR\x05spent\x12\x1a\n" +
+	"\tset_as_of\x18\x05 \x01(\x04R\asetAsOfJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"F\n" +
 	"\bSpending\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x14\n" +

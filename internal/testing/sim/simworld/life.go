@@ -33,6 +33,8 @@ type Hardware struct {
 	Throttle time.Duration
 	// Latency is added to each frame that it sends.
 	Latency time.Duration
+	// Pace, unless it is 0, is how many times its fuel's price a handler takes. Elapsed then shows the time that a function has spent.
+	Pace float64
 	// Hung names the lanes that run nothing, as if they waited for a disk that doesn't answer.
 	Hung []string
 }
@@ -110,7 +112,13 @@ func (l *Life) Resume() {
 func (l *Life) Now() grid.Time { return l.u.TrueTime().Add(l.hardware.Skew) }
 
 // Elapsed implements world.World.
-func (l *Life) Elapsed() time.Duration { return l.u.now + l.u.leapt - l.born }
+func (l *Life) Elapsed() time.Duration {
+	elapsed := l.u.now + l.u.leapt - l.born
+	if l.hardware.Pace > 0 {
+		elapsed += l.u.spent
+	}
+	return elapsed
+}
 
 // Random implements world.World.
 func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }
@@ -203,7 +211,7 @@ func (n *lane) runNext() {
 	u := n.life.u
 	u.spent = 0
 	f()
-	if n.busyTo = u.now + u.spent; n.life.AfterStep != nil {
+	if n.busyTo, u.spent = u.now+u.spent, 0; n.life.AfterStep != nil {
 		n.life.AfterStep()
 	}
 	n.awake = false

@@ -1,4 +1,4 @@
-package admin
+package landscape
 
 import (
 	"fmt"
@@ -14,10 +14,11 @@ func TestALoadCountsTheCallsThatWaitOrAreRefused(t *testing.T) {
 			Totals: &control.ApplyTotals{ElapsedNanos: 9e9, BusyNanos: 1e9},
 			Top:    []*control.ServiceLoad{{Service: 1, Fuel: 900, Calls: 900}, {Service: 2, Fuel: 5, Calls: 5, Waiting: 10}},
 		}
-		now := since(earlier, &control.Load{
+		now := &control.Load{
 			Busy: 0.1, Totals: &control.ApplyTotals{Replica: replica, ElapsedNanos: 10e9, BusyNanos: 2e9},
 			Top: []*control.ServiceLoad{{Service: 1, Address: "a", Busy: 0.1, Fuel: 1100, Calls: 1000}, {Service: 2, Address: "b", Fuel: 805, Calls: 105, Waiting: 60}},
-		})
+		}
+		since(earlier, now)
 		countOffered(now, refused)
 		return fmt.Sprintf("%.1f = %.1f + %.1f", now.Busy, now.Top[0].Busy, now.Top[1].Busy)
 	}
@@ -36,8 +37,36 @@ func TestALoadCountsTheCallsThatWaitOrAreRefused(t *testing.T) {
 func TestALoadCountsTheCallsThatGatewaysHold(t *testing.T) {
 	earlier := &control.Load{Totals: new(control.ApplyTotals), Top: []*control.ServiceLoad{{Service: 1}}}
 	now := &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: 1e9, BusyNanos: 1e9}, Top: []*control.ServiceLoad{{Service: 1, Fuel: 1e9, Calls: 1000, Waiting: 100}}}
-	countHeld(now, []router.Backlog{{Service: 1, Held: 200}, {Service: 2, Held: 9000}}, 2)
-	if got := fmt.Sprintf("%.1f", since(earlier, now).Top[0].Busy); got != "1.5" {
+	Held{Backlogs: []router.Backlog{{Service: 1, Held: 200}, {Service: 2, Held: 9000}}, Gateways: 2}.countWaiting(now)
+	since(earlier, now)
+	if got := fmt.Sprintf("%.1f", now.Top[0].Busy); got != "1.5" {
 		t.Errorf("the load is %s, want 1.5", got)
+	}
+}
+
+func TestQuietServicesAreNotJudgedByHalfASecond(t *testing.T) {
+	lucky := func(usual float64) float64 {
+		earlier, now := &control.Load{Totals: new(control.ApplyTotals)}, &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: 5e8, BusyNanos: 5e8}}
+		for id := range uint32(2000) {
+			now.Top = append(now.Top, &control.ServiceLoad{Service: id, Busy: usual / 2000})
+			if id < 200 {
+				now.Top[id].Calls, now.Top[id].Fuel = 1, 1e6
+			}
+		}
+		since(earlier, now)
+		return 200 * now.Top[0].Busy
+	}
+	if got := fmt.Sprintf("%.2f %.2f", lucky(1), lucky(0.5)); got != "0.10 0.55" {
+		t.Errorf("a tenth of the services are given these shares of a steady and of a doubled load: %s", got)
+	}
+}
+
+func TestRefusalsCountAgainstAFullLog(t *testing.T) {
+	load := &control.Load{
+		Busy: 0.05, LogBytesPerSecond: 900, Leading: &control.Leading{LogCapacity: 1000},
+		Top: []*control.ServiceLoad{{Address: "a", Busy: 0.05, LogBytesPerSecond: 900, CallsPerSecond: 10}},
+	}
+	if countOffered(load, []*control.Refused{{Address: "a", PerSecond: 5}}); LoadOf(load) != 1.35 {
+		t.Errorf("the load is %v", LoadOf(load))
 	}
 }

@@ -1,4 +1,4 @@
-package admin
+package landscape
 
 import (
 	"meridian/internal/protocol/control"

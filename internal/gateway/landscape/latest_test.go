@@ -1,10 +1,7 @@
-package admin
+package landscape
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -15,26 +12,42 @@ import (
 	"meridian/internal/protocol/control"
 )
 
-// S1500.
-func TestAHotGroupIsFoundBesideOneThatCannotBeRelieved(t *testing.T) {
-	a := &autopilot{Server: &Server{cfg: Config{Log: slog.New(slog.DiscardHandler)}}, watches: map[uint32]*balance.Watch{}}
-	sleepless, cancel := context.WithCancel(t.Context())
-	cancel()
-	needsRelief := func(group uint32, now time.Duration, busy float64) bool {
-		if a.watches[group] == nil {
-			a.watches[group] = new(balance.Watch)
-		}
-		return a.watches[group].Look(now, balance.Reading{Busy: busy, Lately: busy}, balance.DefaultHot)
+// A steadyGroup's averages show no load, whatever its totals do.
+type steadyGroup struct {
+	Source
+	now  time.Duration
+	busy float64
+}
+
+func (g *steadyGroup) Elapsed() time.Duration { return g.now }
+
+func (g *steadyGroup) Sleep(d time.Duration) bool {
+	g.now += max(d, 0)
+	return true
+}
+
+func (g *steadyGroup) Loads(asks []Ask) (loads []*control.Load) {
+	for range asks {
+		loads = append(loads, &control.Load{Totals: &control.ApplyTotals{ElapsedNanos: int64(g.now), BusyNanos: int64(g.busy * float64(g.now))}})
 	}
-	for now := time.Duration(0); !needsRelief(1, now, 0.8); now += lookEvery {
-		if now > 2*time.Second {
-			t.Fatal("the hot group is not found")
-		} else if needsRelief(0, now, 1) {
-			a.tried(sleepless, []uint32{0}, errors.New("it has only one service"))
+	return loads
+}
+
+// P1861.
+func TestTheAutopilotWaitsOnlyForALoadThatItHasNotWatched(t *testing.T) {
+	arrival := time.Now()
+	latest := latestMoves{[]*apiv1.Move{{Destination: 1, Receipt: new(apiv1.Receipt), Timeline: []*apiv1.Step{{At: timestamppb.New(arrival)}}}}, arrival.Add(3 * time.Second)}
+	for _, c := range []struct {
+		busy          float64
+		watched, wait time.Duration
+	}{{0.5, freshLook, 0}, {0, 0, briefLook}, {0.5, 0, freshLook}} {
+		g := &steadyGroup{now: time.Minute - c.watched, busy: c.busy}
+		r := Reader{Source: g, Seen: Looks{}}
+		r.Seen.Add(g.now, 1, g.Loads([]Ask{{}})[0])
+		g.now = time.Minute
+		if fresh := r.freshRates(latest); g.now-time.Minute != c.wait || fresh[1].Busy != c.busy {
+			t.Errorf("%+v: it waits %v, and finds %v", c, g.now-time.Minute, fresh)
 		}
-	}
-	if a.failedAt.IsZero() {
-		t.Error("no try failed meanwhile")
 	}
 }
 
@@ -53,7 +66,7 @@ func TestTheAutopilotAllowsForTheLatestMoves(t *testing.T) {
 		for i := range services {
 			g[0].Services = append(g[0].Services, balance.Service{Address: fmt.Sprint(i), Busy: 0.35})
 		}
-		latestMoves{latest, now}.correct(g, map[uint32]float64{1: 0.6})
+		latestMoves{latest, now}.correct(g, map[uint32]Rates{1: {Busy: 0.6}})
 		for _, m := range g.Rebalance(balance.Limits{Hot: balance.DefaultHot, Moves: 10}).Moves {
 			groups += fmt.Sprint(m.To)
 		}
@@ -87,7 +100,7 @@ func TestNothingIsStagedThatLowDisksWouldRefuse(t *testing.T) {
 	}{{9000, 9000, 2}, {9000, 900, 0}, {9000, 1140, 0}, {9000, 1200, 1}, {900, 9000, 0}} {
 		var g balance.Grid
 		for id, spare := range []int64{c.sourceMiB, c.destinationMiB} {
-			g = append(g, groupOf(&apiv1.Group{Group: uint32(id)}, &control.Load{SpareDiskBytes: new(spare << 20), UnstageableDiskBytes: 1 << 30}))
+			g = append(g, GroupOf(&apiv1.Group{Group: uint32(id)}, &control.Load{SpareDiskBytes: new(spare << 20), UnstageableDiskBytes: 1 << 30}))
 		}
 		g[0].Busy, g[0].Services = 0.5, []balance.Service{{Address: "a", Busy: 0.1, Bytes: 100 << 20}, {Address: "b", Busy: 0.1, Bytes: 100 << 20}}
 		if p, _ := g.Prepare(balance.Limits{Hot: balance.DefaultHot, Moves: 9, Bytes: 1 << 30}, 1<<30); len(p.Moves) != c.staged {

@@ -1,0 +1,207 @@
+// Package autopilot is what a gateway does unasked: it relieves groups (this file), stages what a surge would have to move
+// (staging.go), and spreads the leaders (leaders.go). Package balance makes the plans.
+//
+// Every gateway has one, so none has to be elected. Each order names the last that its autopilot knew of, and the registry refuses
+// the second of two. The registry also keeps the budget and the forecasts, so an autopilot loses nothing when its gateway restarts.
+//
+// It reaches the grid only through a Grid, so the simulation runs it too.
+package autopilot
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/balance"
+	"meridian/internal/gateway/landscape"
+	"meridian/internal/protocol/control"
+	"meridian/internal/statemachine/registry/request"
+)
+
+// LookEvery is the pause between steps.
+const LookEvery = 200 * time.Millisecond
+
+const (
+	longestRetry = 2 * time.Second // the pause doubles up to this while it can't relieve a group
+	// maxMoves keeps one misjudged overload from spending the whole budget.
+	maxMoves = 250
+)
+
+// A Grid can be measured, and given orders.
+type Grid interface {
+	landscape.Source
+	Order(*request.Order) (*apiv1.OrderResponse, error)
+}
+
+// A Pilot serves for as long as the autopilot is on. It is for one goroutine.
+type Pilot struct {
+	grid    Grid
+	reader  landscape.Reader
+	log     *slog.Logger
+	watches map[uint32]*watch
+	staging staging
+}
+
+// A watch is what a Pilot remembers of one group.
+type watch struct {
+	balance.Watch
+	baseline   *control.Load // with all services, from when the group was first found pressed
+	failedAt   time.Duration // to relieve it
+	retryAfter time.Duration
+}
+
+// New returns a Pilot that has seen nothing.
+func New(grid Grid, log *slog.Logger) *Pilot {
+	return &Pilot{
+		grid: grid, reader: landscape.Reader{Source: grid, Seen: landscape.Looks{}}, log: log,
+		watches: map[uint32]*watch{}, staging: staging{at: grid.Elapsed()},
+	}
+}
+
+// Step looks at the groups, and acts. It returns false if the autopilot is off, or can't tell.
+func (p *Pilot) Step() bool {
+	survey, err := p.grid.Survey(false)
+	if err != nil || !survey.Autopilot.GetOn() {
+		return false
+	}
+	needy, warm := p.look(survey)
+	if len(needy) == 0 {
+		p.mayStage(survey, warm)
+		return true
+	}
+	baselines := map[uint32]*control.Load{}
+	for _, id := range needy {
+		baselines[id] = p.watches[id].baseline
+	}
+	relieved, err := p.Relieve(baselines, survey.Autopilot.LastOrder)
+	if err != nil {
+		p.log.Warn("the autopilot gave no order", "overloaded", needy, "reason", err)
+	}
+	for _, id := range needy {
+		p.watches[id].restart(p.grid.Elapsed(), slices.Contains(relieved, id))
+	}
+	return true
+}
+
+// restart follows a try at relieving the group. The first failure costs no pause: the loads of a surge's first half second are rough.
+func (w *watch) restart(now time.Duration, relieved bool) {
+	next := watch{}
+	if !relieved {
+		next.failedAt = now
+		if w.failedAt != 0 && now-w.failedAt < 3*longestRetry {
+			next.retryAfter = min(2*w.retryAfter+LookEvery, longestRetry)
+		}
+	}
+	*w = next
+}
+
+// look returns the groups that need relief, and those that may soon.
+func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
+	loads := p.grid.Loads(landscape.Glances(survey.Groups, landscape.Glance))
+	refused, hot, now := p.grid.Held().TurnedAway(loads), survey.Autopilot.Hot, p.grid.Elapsed()
+	var suspects []uint32
+	for i, g := range survey.Groups {
+		id, load := g.Group, loads[i]
+		if load == nil {
+			continue
+		}
+		group := landscape.GroupOf(g, load)
+		lately, _ := landscape.RatesSince(p.reader.Seen.Add(now, id, load), load)
+		reading := balance.Reading{Busy: group.Load(), Lately: lately.Load(load), Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
+		// What a group shows while its moves run says nothing of its load afterwards.
+		cooling := slices.Contains(survey.Cooling, id)
+		if p.watches[id] == nil || cooling {
+			p.watches[id] = new(watch)
+		}
+		switch w := p.watches[id]; {
+		case cooling || now < w.failedAt+w.retryAfter:
+		case w.Look(now, reading, hot):
+			needy = append(needy, id)
+		case !w.Pressed():
+			w.baseline = nil
+		case w.baseline == nil:
+			suspects = append(suspects, id)
+		}
+		if group.Warm(hot) {
+			warm = append(warm, id)
+		}
+	}
+	for i, load := range p.reader.Baselines(suspects) {
+		p.watches[suspects[i]].baseline = load
+	}
+	return needy, warm
+}
+
+// Relieve plans and gives one order for some groups, and returns those that it takes services from. Each comes with a reading of all
+// its services from when its trouble began, or nil. lastOrder is the autopilot's last from before that trouble was seen.
+//
+// Step calls it for what it has found by looking. Whoever learns of an overload sooner may call it between steps.
+func (p *Pilot) Relieve(baselines map[uint32]*control.Load, lastOrder uint64) (relieved []uint32, err error) {
+	land, err := p.read(func(group uint32) bool { _, named := baselines[group]; return named }, baselines)
+	if err != nil {
+		return nil, err
+	}
+	plan := land.Grid.Rebalance(limitsOf(land.Survey.Autopilot))
+	if len(plan.Moves) == 0 {
+		return nil, errors.New(strings.Join(plan.Notes, "; "))
+	}
+	if err := p.give(land, plan, &request.Order{Request: new(apiv1.OrderRequest), AutopilotAfter: &lastOrder, Slow: land.Mistaken}); err != nil {
+		return nil, err
+	}
+	for _, m := range plan.Moves {
+		relieved = append(relieved, m.From)
+	}
+	slices.Sort(relieved)
+	return slices.Compact(relieved), nil
+}
+
+// read returns a landscape in which only the services of some groups may move, unless they have to rest.
+func (p *Pilot) read(ofInterest func(group uint32) bool, baselines map[uint32]*control.Load) (*landscape.Landscape, error) {
+	land, err := p.reader.ReadAfterMoves(ofInterest, baselines)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range land.Grid {
+		mayGive := ofInterest(g.ID) && !slices.Contains(land.Survey.Cooling, g.ID)
+		for i := range g.Services {
+			s := &g.Services[i]
+			_, resting := slices.BinarySearch(land.Survey.Resting, land.Listed[s.Address].ID)
+			s.Fixed, s.Misplaced = s.Fixed || resting || !mayGive, s.Misplaced && mayGive
+		}
+	}
+	return land, nil
+}
+
+func limitsOf(pilot *apiv1.Autopilot) balance.Limits {
+	return balance.Limits{
+		Hot:   pilot.Hot,
+		Moves: min(int(pilot.MovesPerHour)-int(pilot.MovesSpent), maxMoves),
+		Bytes: max(pilot.BytesPerHour-pilot.BytesSpent, 0),
+	}
+}
+
+func (p *Pilot) give(land *landscape.Landscape, plan balance.Plan, order *request.Order) error {
+	order.Request.Moves = landscape.Placements(plan)
+	before, forecast := map[uint32]float64{}, map[uint32]float64{}
+	after := land.Grid.After(plan.Moves)
+	for _, m := range plan.Moves {
+		for _, id := range [...]uint32{m.From, m.To} {
+			before[id], forecast[id] = land.Grid.Find(id).Load(), after.Find(id).Load()
+		}
+		listed := land.Listed[m.Address]
+		order.Sizes = append(order.Sizes, &request.Size{Service: listed.ID, Bytes: m.Bytes, Load: m.Busy, Price: listed.Price, Urgent: before[m.From] > balance.DefaultHot})
+	}
+	response, err := p.grid.Order(order)
+	if err != nil {
+		return err
+	}
+	for _, slow := range order.Slow {
+		p.log.Warn("a group is slower than the autopilot has forecast", "group", slow.Group, "times", slow.Factor)
+	}
+	p.log.Info("the autopilot gave an order", "order", response.Order, "stage", order.Request.Stage, "busy", before, "forecast", forecast,
+		"moves", len(response.Moves), "notes", plan.Notes)
+	return nil
+}

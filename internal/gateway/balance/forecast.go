@@ -1,0 +1,85 @@
+package balance
+
+import "time"
+
+// After returns the grid with the totals that it would have after the moves.
+func (g Grid) After(moves []Move) Grid {
+	after, byID := g.clone(), map[uint32]*Group{}
+	for i := range after {
+		byID[after[i].ID] = &after[i]
+	}
+	for i := range moves {
+		m := &moves[i]
+		if from := byID[m.From]; from != nil {
+			from.add(&m.Service, -1)
+			from.Busy, from.Log.Used = max(from.Busy, 0), max(from.Log.Used, 0)
+		}
+		if to := byID[m.To]; to != nil {
+			to.add(&m.Service, 1)
+		}
+	}
+	return after
+}
+
+// Warnings names each way in which a destination would serve the services badly.
+func (g Grid) Warnings(moves []Move) []string {
+	var p Plan
+	usual, takes := g.usualHealth(), map[uint32]bool{}
+	for _, m := range moves {
+		takes[m.To] = true
+	}
+	for i, after := range g.After(moves) {
+		if !takes[after.ID] {
+			continue
+		}
+		before := &g[i]
+		if after.Load() >= saturated && after.Load() > before.Load()+minRelief {
+			p.note("group %d would be overloaded, at %.0f%%", after.ID, 100*after.Load())
+		}
+		for _, r := range [...]Resource{Disk, Memory} {
+			if after.shortOf(r) && after.Level(r) > before.Level(r) {
+				p.note("group %d would be short of %v", after.ID, r)
+			}
+		}
+		if missing := after.Health.Missing; missing > 0 {
+			p.note("group %d lacks %d of its replicas", after.ID, missing)
+		}
+		if after.Health.slowerThan(usual) {
+			p.note("group %d is slow: its commits take %v", after.ID, after.Health.Commit.Round(time.Millisecond))
+		}
+		if after.Unknown {
+			p.note("group %d has a new leader, so its load is not known yet", after.ID)
+		}
+	}
+	return p.Notes
+}
+
+// A Pace is how fast moves go, for Duration.
+type Pace struct {
+	MoveBytesPerSecond  int64 // of one move
+	GroupBytesPerSecond int64 // into or out of one group, unless a single move may go faster
+	Slots               int   // moves at a time, at one group
+	Overhead            time.Duration
+}
+
+// Duration estimates how long moves take: as long as the slowest move, or the group with most to do.
+func Duration(moves []Move, pace Pace) (longest time.Duration) {
+	type end struct {
+		group    uint32
+		arriving bool
+	}
+	bytes, count := make(map[end]int64), make(map[uint32]int)
+	copying := func(bytes, rate int64) time.Duration {
+		return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
+	}
+	for _, m := range moves {
+		longest = max(longest, pace.Overhead+copying(m.ToCopy(), pace.MoveBytesPerSecond))
+		for _, e := range []end{{m.From, false}, {m.To, true}} {
+			bytes[e] += m.ToCopy()
+			count[e.group]++
+			waves := time.Duration((count[e.group] + pace.Slots - 1) / pace.Slots)
+			longest = max(longest, waves*pace.Overhead+copying(bytes[e], max(pace.GroupBytesPerSecond, pace.MoveBytesPerSecond)))
+		}
+	}
+	return longest
+}

@@ -1,0 +1,185 @@
+package landscape
+
+import (
+	"meridian/internal/gateway/balance"
+	"meridian/internal/gateway/router"
+	"meridian/internal/protocol/control"
+)
+
+// Plans go by what the calls that are offered would cost. A group measures only the calls that it runs, and averages them over
+// seconds. This file adds those that wait or are refused, and narrows the average to the time since a surge began.
+
+// Rates are a group's over some time.
+type Rates struct {
+	Busy float64
+	Log  int64 // bytes a second
+}
+
+// RatesSince returns a group's rates between two readings. If they don't tell, it returns the group's own averages.
+func RatesSince(earlier, now *control.Load) (rates Rates, ok bool) {
+	a, b := earlier.GetTotals(), now.GetTotals()
+	if a == nil || b == nil || a.Replica != b.Replica || b.ElapsedNanos <= a.ElapsedNanos || b.BusyNanos < a.BusyNanos || b.LogBytes < a.LogBytes {
+		return Rates{now.GetBusy(), now.GetLogBytesPerSecond()}, false
+	}
+	nanos := float64(b.ElapsedNanos - a.ElapsedNanos)
+	return Rates{min(1, float64(b.BusyNanos-a.BusyNanos)/nanos), int64(1e9 * float64(b.LogBytes-a.LogBytes) / nanos)}, true
+}
+
+// Load returns the level of the rate that is nearer to running out, by the capacity that a reading gives.
+func (r Rates) Load(of *control.Load) float64 {
+	g := balance.Group{Busy: r.Busy, Log: balance.Space{Used: r.Log, Size: of.GetLeading().GetLogCapacity()}}
+	return g.Load()
+}
+
+// LoadOf returns that level by a reading's own averages.
+func LoadOf(load *control.Load) float64 {
+	return Rates{load.GetBusy(), load.GetLogBytesPerSecond()}.Load(load)
+}
+
+// countWaiting adds the calls that gateways hold. A group sees no more than 100 ms of a surge of clients' calls.
+func (h Held) countWaiting(load *control.Load) {
+	if len(h.Backlogs) == 0 {
+		return
+	}
+	held := map[uint32]int64{}
+	for _, b := range h.Backlogs {
+		held[uint32(b.Service)] = int64(b.Held * max(1, h.Gateways))
+	}
+	for _, s := range load.GetTop() {
+		s.Waiting += held[s.Service]
+	}
+}
+
+// A service with fewer calls than quietCalls between two readings, and less than quietShare of a rate, may have had them by chance.
+const (
+	quietCalls = 4
+	quietShare = 0.01
+)
+
+// since rewrites the loads in a reading of all services to those since an earlier one, which may be nil.
+func since(earlier, now *control.Load) {
+	rates, ok := RatesSince(earlier, now)
+	if !ok {
+		return
+	}
+	seconds := float64(now.Totals.ElapsedNanos-earlier.Totals.ElapsedNanos) / 1e9
+	before := make(map[uint32]*control.ServiceLoad, len(earlier.Top))
+	for _, s := range earlier.Top {
+		before[s.Service] = s
+	}
+	busy, log, growth := make([]part, len(now.Top)), make([]part, len(now.Top)), make([]float64, len(now.Top))
+	fuel, received := 1.0, 1.0
+	for i, s := range now.Top {
+		was := before[s.Service]
+		calls, piled := float64(max(1, s.Calls-was.GetCalls())), float64(max(0, s.Waiting-was.GetWaiting()))
+		few := calls+piled < quietCalls
+		busy[i] = part{float64(max(0, s.Fuel-was.GetFuel())), s.Busy, few}
+		log[i] = part{float64(max(0, s.ReceivedBytes-was.GetReceivedBytes())), float64(s.LogBytesPerSecond), few}
+		fuel, received = fuel+busy[i].seen, received+log[i].seen
+		growth[i], s.CallsPerSecond = 1+piled/calls, (calls+piled)/seconds
+	}
+	apportion(busy, rates.Busy/fuel, quietShare*rates.Busy)
+	apportion(log, min(float64(rates.Log)/received, 1/seconds), quietShare*float64(rates.Log))
+	for i, s := range now.Top {
+		s.Busy, s.LogBytesPerSecond = busy[i].seen*growth[i], int64(log[i].seen*growth[i])
+	}
+	now.Busy, now.LogBytesPerSecond = rates.Busy, rates.Log
+}
+
+// A part is one service's of a rate.
+type part struct {
+	seen  float64 // between two readings
+	usual float64 // by the group's own estimate
+	quiet bool
+}
+
+// apportion scales what was seen to a rate. Which of the quiet services had a call says little, so they share their sum as they usually
+// do. Only what that sum has grown by goes to those that were seen.
+func apportion(parts []part, scale, quietBelow float64) {
+	var seen, usual float64
+	for i := range parts {
+		p := &parts[i]
+		p.seen *= scale
+		if p.quiet = p.quiet && p.seen < quietBelow; p.quiet {
+			seen, usual = seen+p.seen, usual+p.usual
+		}
+	}
+	if seen == 0 || usual == 0 {
+		return
+	}
+	steady := min(seen, usual)
+	for i := range parts {
+		if p := &parts[i]; p.quiet {
+			p.seen = p.usual/usual*steady + p.seen/seen*(seen-steady)
+		}
+	}
+}
+
+// RefusedOf lists the calls that a gateway has lately refused.
+func RefusedOf(backlogs []router.Backlog) (refused []*control.Refused) {
+	for _, b := range backlogs {
+		if b.RefusedLately > 0 {
+			refused = append(refused, &control.Refused{
+				Address: b.Address, Owner: uint32(b.Owner), Cause: control.Refused_GATEWAY, PerSecond: float64(b.RefusedLately),
+			})
+		}
+	}
+	return refused
+}
+
+// TurnedAway returns the calls that were lately refused for lack of time, by the group that would have run them.
+func (h Held) TurnedAway(loads []*control.Load) map[uint32][]*control.Refused {
+	all := RefusedOf(h.Backlogs)
+	for _, r := range all {
+		r.PerSecond *= float64(max(1, h.Gateways))
+	}
+	for _, load := range loads {
+		all = append(all, load.GetRefused()...)
+	}
+	byOwner := map[uint32][]*control.Refused{}
+	for _, r := range all {
+		if r.Cause != control.Refused_BUSY && r.Cause != control.Refused_NO_ROOM { // those are sent again, or were for lack of memory
+			byOwner[r.Owner] = append(byOwner[r.Owner], r)
+		}
+	}
+	countCapped(byOwner, h.Overloaded, loads)
+	return byOwner
+}
+
+// These bound what is believed to be offered, in multiples of what gets done. A burst fills mailboxes, and a client may send a
+// refused call again and again. Either would make every service look too large to fit anywhere.
+const (
+	maxWaiting = 2
+	maxRefused = 4
+)
+
+// countOffered rewrites the loads of a group and its services to what they would be if every call ran at once.
+func countOffered(load *control.Load, refused []*control.Refused) {
+	var demand, unnamedCalls float64
+	named := map[string]float64{} // calls a second; "" has those of all other services
+	for _, r := range refused {
+		if LoadOf(load) > 0.5 { // or they were refused for a quota, which a move doesn't lift
+			named[r.Address] += r.PerSecond
+		}
+	}
+	for _, s := range load.Top {
+		if demand += s.Busy; named[s.Address] == 0 {
+			unnamedCalls += s.CallsPerSecond
+		}
+	}
+	believed, unnamed := 1.0, named[""]/max(unnamedCalls, 1)
+	if demand > maxWaiting*load.Busy {
+		believed = maxWaiting * load.Busy / demand
+	}
+	var total Rates
+	for _, s := range load.Top {
+		more := unnamed
+		if calls := named[s.Address]; calls > 0 {
+			more = calls / max(s.CallsPerSecond, 1)
+		}
+		times := believed * min(1+more, maxRefused)
+		s.Busy, s.LogBytesPerSecond = s.Busy*times, int64(float64(s.LogBytesPerSecond)*times)
+		total.Busy, total.Log = total.Busy+s.Busy, total.Log+s.LogBytesPerSecond
+	}
+	load.Busy, load.LogBytesPerSecond = max(load.Busy, total.Busy), max(load.LogBytesPerSecond, total.Log)
+}
