@@ -17,12 +17,13 @@ And each excuse made a bug of the opposite kind, in which a forgotten reply neve
 
 ## The rule
 
-A ticket ends by its reply, its own timeout, a delete, or `meridian abandon`. A client's plain ticket also ends when that client has left ([`host/tickets.go`](../internal/statemachine/host/tickets.go)). Three details were not in the first design.
+A ticket ends by its reply, its own timeout, a delete, or `meridian abandon`. A client's plain ticket also ends when that client has left ([`host/tickets.go`](../internal/statemachine/host/tickets.go)). Four details were not in the first design.
 
 - **An outage must not look like a client that has left.** "Not asked for 10 minutes" by the service's clock ends every ticket in the first entry after a 10-minute loss of a majority. So it takes two checks,
   5 minutes apart, and an outage of any length counts as one. A client that can't reach a running group for 10 minutes does lose its reply, as it would lose its session.
 - **A ticket outlasts its client while work for it is held up.** The Go client withdraws a call that its caller has given up after 5 minutes. If the callee's group is down that long, the outcome's handler would get `ErrNoTicket`.
   A handler that ends with `return c.ReplyTo(...)` would then lose its writes, such as a refund. The old rule protected such handlers, so the new one does. A timer counts only while it is overdue, or one that repeats would keep its ticket for ever.
+- **Not every withdrawal gives up.** The TypeScript client withdraws a refused call to learn whether an unseen resend has run, and its caller still waits. It now sends the deadline 2 for that, which ends no ticket.
 - **A gateway passes a withdrawal on.** It joined a resend to the call that it already had, and kept the first deadline, so the service never heard of it.
 
 Plain tickets now last as long as those with a timeout. So they too keep their session, and stand for their call when its record has gone. That needs two indexes, which are made only when first asked, since most tickets end within milliseconds.

@@ -68,7 +68,7 @@ class Service {
     if (number > s.outcomes.length && stamp > trueTime() + 60_000) return { ...refusal("bad_stamp"), retryable: false };
     if (number > s.outcomes.length + 1) return refusal(s.outcomes.length ? "gap" : "unknown_session");
     if (number > s.outcomes.length) {
-      const withdrawn = headers["Meridian-Deadline"] === "1";
+      const withdrawn = ["1", "2"].includes(headers["Meridian-Deadline"]);
       if (!withdrawn) this.ran.push(+body);
       s.outcomes.push(withdrawn ? { kind: "reject", code: "rejected", detail: "the call's deadline had passed when its turn came" } : { reply: body + this.padding });
       s.dropped = Math.max(s.dropped, received);
@@ -356,6 +356,16 @@ await {
     const service = new Service();
     globalThis.fetch = async (_, request) => respond(now < 320_000 ? refusal("unavailable") : service.serve(request));
     want(await finish(connect(600_000).text("s", "m", "1")), "1");
+  },
+
+  // An unseen twin of the refused request has run, and its reply is deferred. The deadline 1 would end that reply.
+  async refusedThoughItsReplyIsDeferred() {
+    let requests = 0;
+    globalThis.fetch = async (_, { headers }) => {
+      if (requests++ === 0) return respond(refusal("overloaded"));
+      return respond(headers["Meridian-Deadline"] === "1" ? { kind: "outcome_unknown", code: "no_reply", retryable: false } : { reply: "late" });
+    };
+    want(await finish(connect(30_000).text("s", "m", "1")), "late");
   },
 
   // P1526: outages of up to an hour begin at any request. In every other run, a request that is refused has an unseen twin, which comes at any time.

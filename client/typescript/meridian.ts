@@ -44,6 +44,7 @@ interface Attempt {
   body?: Body;
   inDoubt?: boolean; // an earlier attempt may have run, so a refusal of this one would settle nothing
   withdrawn?: boolean; // it gets its number's outcome, or else uses that number up with a reject
+  awaited?: boolean; // though it is withdrawn, its caller still wants a reply that has been deferred
 }
 
 /** A Wait is the time in which some attempts are made. */
@@ -157,7 +158,7 @@ export class Client {
     let mayRetract = true;
     for (let attempt = 0; ; attempt++) {
       if (!inDoubt && !unseen) identity = this.identify(flow, flow.used + 1);
-      const answer = await this.post(flow, { path, identity, received: flow.used, body, inDoubt, withdrawn: !!refusal }, attempt, wait);
+      const answer = await this.post(flow, { path, identity, received: flow.used, body, inDoubt, withdrawn: !!refusal, awaited: true }, attempt, wait);
       if (hadTurn(answer)) {
         Object.assign(flow, { used: flow.used + 1, usedAt: Date.now(), owed: isLarge(answer) });
         if ("reply" in answer) return answer.reply;
@@ -345,7 +346,7 @@ export class Client {
           "Meridian-Timeout": `${timeout}`,
           "Meridian-Patience": `${Math.max(timeout, Math.ceil(Math.min(end - performance.now(), longestPatienceMs)))}`,
           ...(request.inDoubt && { "Meridian-In-Doubt": "1" }),
-          ...(request.withdrawn && { "Meridian-Deadline": "1" }),
+          ...(request.withdrawn && { "Meridian-Deadline": request.awaited ? "2" : "1" }),
         },
       });
       answer = await Promise.race([read(response, watch, request.identity === eraQuestion), watch.late]); // Node's fetch can lose its signal once it has returned

@@ -25,13 +25,19 @@ const (
 	resendWindow = time.Minute
 )
 
+// These deadlines, in milliseconds, withdraw a call. The second is merely long past, and so leaves a deferred reply open.
+const (
+	withdrawal        = uint64(time.Duration(grid.Withdrawn) / time.Millisecond)
+	awaitedWithdrawal = withdrawal + 1
+)
+
 // rateFor returns the limiter to which a request is charged. Acknowledgements, questions for eras and withdrawals, which run no handler, have their own.
 func (b *bearer) rateFor(r *http.Request) *rate.Limiter {
 	if r.ContentLength != 0 || !strings.HasPrefix(r.URL.Path, callPath) {
 		return b.rate
 	}
 	c, identified, d := parseCall(r.URL.EscapedPath(), r.Header)
-	if takeForAck(&c, true); d == nil && identified && (c.IsUpkeep() || c.Deadline == uint64(time.Duration(grid.Withdrawn).Milliseconds())) {
+	if takeForAck(&c, true); d == nil && identified && (c.IsUpkeep() || c.Deadline == withdrawal || c.Deadline == awaitedWithdrawal) {
 		return b.upkeep
 	}
 	return b.rate

@@ -75,11 +75,12 @@ func TestAcknowledgementsAndWithdrawalsHaveARateOfTheirOwn(t *testing.T) {
 		return response.StatusCode == http.StatusTooManyRequests
 	}
 	all := func() string {
-		return fmt.Sprint(limited("Meridian-Call", identity), limited("Meridian-Call", identity, "Meridian-Deadline", "1"), limited("Meridian-Call", "a/1/0", "Meridian-Received", "1"))
+		return fmt.Sprint(limited("Meridian-Call", identity), limited("Meridian-Call", identity, "Meridian-Deadline", "1"), limited("Meridian-Call", identity, "Meridian-Deadline", "2"),
+			limited("Meridian-Call", "a/1/0", "Meridian-Received", "1"))
 	}
-	want(t, all(), "true false false")
+	want(t, all(), "true false false false")
 	b.upkeep.SetBurst(0)
-	want(t, all(), "true true true")
+	want(t, all(), "true true true true")
 }
 
 // P945.
