@@ -118,3 +118,15 @@ func TestACallThatHasExpiredStaysSoThoughItsEraIsRecent(t *testing.T) {
 	c.Session[0]++
 	g.expectStatus(c, grid.Replied)
 }
+
+// Its next owner goes on from the clock that it had at the freeze, and would refuse a later era.
+func TestAFrozenServiceGivesTheEraOfItsFreeze(t *testing.T) {
+	g := newBench(t)
+	given := func() uint64 { return g.host.eras(&control.EraQuestion{Services: []uint32{uint32(a)}}).Eras[0] }
+	abort := g.freezeA()
+	atFreeze := given()
+	g.wait(5 * time.Second)
+	g.expect(given()-atFreeze, "0")
+	abort()
+	g.expect(given() >= atFreeze+5, "true")
+}
