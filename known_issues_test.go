@@ -2,7 +2,6 @@ package meridian_test
 
 import (
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -10,48 +9,47 @@ import (
 	"testing"
 )
 
-// The known issues name exactly the tests that are expected to fail, and each of those bugs has its number there and a page in the journal.
+// The known issues list exactly the bugs whose tests are expected to fail, and each of those has a page in the journal.
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	issues, err := os.ReadFile("docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
+	var listed []string
+	for _, row := range regexp.MustCompile(`(?m)^\| \[?([A-Z]\d+)\b`).FindAllStringSubmatch(readPage(t, "docs/known-issues.md"), -1) {
+		listed = append(listed, row[1])
 	}
-	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(issues), -1)
 
 	var marked []string
-	testOrMark := regexp.MustCompile(`(?m)^func (Test\w+)\(|^\t+if .*knownbug\.Open\(t, "(\w+)"`)
-	err = filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		var test string
-		for _, match := range testOrMark.FindAllStringSubmatch(string(source), -1) {
-			bug := match[2]
-			if bug == "" {
-				test = match[1]
-				continue
-			}
-			if marked = append(marked, test); !slices.Contains(listed, test) {
-				t.Errorf("%s (%s) is expected to fail, and is not in docs/known-issues.md", test, bug)
-			}
-			if !regexp.MustCompile(`\b` + bug + `\b`).Match(issues) {
-				t.Errorf("%s is not named in docs/known-issues.md", bug)
+	mark := regexp.MustCompile(`(?m)^\t+if .*knownbug\.Open\(t, "(\w+)"`)
+	for path, source := range testSources(t) {
+		for _, match := range mark.FindAllStringSubmatch(source, -1) {
+			bug := match[1]
+			marked = append(marked, bug)
+			if !slices.Contains(listed, bug) {
+				t.Errorf("%s expects %s to fail, which has no row in docs/known-issues.md", path, bug)
 			}
 			if pages, _ := filepath.Glob("journal/bugs/" + bug + "-*.md"); len(pages) == 0 {
 				t.Errorf("%s has no page in the journal", bug)
 			}
+		}
+	}
+	for _, bug := range listed {
+		if !slices.Contains(marked, bug) {
+			t.Errorf("docs/known-issues.md lists %s, of which no test is expected to fail", bug)
+		}
+	}
+}
+
+// testSources returns the text of each file of tests, by its path.
+func testSources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, "_test.go") {
+			sources[path] = readPage(t, path)
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, test := range listed {
-		if !slices.Contains(marked, test) {
-			t.Errorf("docs/known-issues.md names %s, which is not expected to fail", test)
-		}
-	}
+	return sources
 }
 
 func TestEachKnownBugsNumberNamesOnePage(t *testing.T) {

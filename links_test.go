@@ -34,6 +34,24 @@ func TestEveryLinkInTheDocumentsLeadsToAFileAndAHeading(t *testing.T) {
 	}
 }
 
+func TestTheDocumentsLinkPromisesToTestsThatExist(t *testing.T) {
+	exists := map[string]bool{}
+	declaration := regexp.MustCompile(`(?m)^func (\w+)\(`)
+	for _, source := range testSources(t) {
+		for _, match := range declaration.FindAllStringSubmatch(source, -1) {
+			exists[match[1]] = true
+		}
+	}
+	pages, _ := filepath.Glob("docs/*.md")
+	for _, page := range append(pages, "internal/testing/blackbox/README.md") {
+		for _, match := range regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w+)`").FindAllStringSubmatch(readPage(t, page), -1) {
+			if !exists[match[1]] {
+				t.Errorf("%s names %s, which doesn't exist", page, match[1])
+			}
+		}
+	}
+}
+
 var placeInCode = regexp.MustCompile("((?:`\\w+` and )?`\\w+`\\s+in\\s+)?`(\\w+/[\\w/]+\\.go)`")
 
 // The page shortens paths, as in "`Deliver` in `host/routes.go`".

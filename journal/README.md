@@ -129,6 +129,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 ### Leaders, recovery and clocks
 
+- [rules-of-time-and-recovery](rules-of-time-and-recovery.md): the mechanisms behind the promises on clocks, old disks and lost copies, on one page.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [catching-up-in-spare-time](catching-up-in-spare-time.md): why calls waited for seconds when a lost zone came back.

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// docs/known-issues.md lists exactly these tests.
+// docs/known-issues.md lists exactly their bugs.
 package knownbug
 
 import (
