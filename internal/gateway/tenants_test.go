@@ -16,7 +16,7 @@ var promisedToTenants = map[token.Role]string{
 	token.Any:    "Where",
 	token.Call:   "Call /v1/call/s/add /v1/pipeline",
 	token.View:   "ListServices ListMoves Status Top Waits SlowCalls Explain ListTenants Usage /metrics",
-	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect SetAudience SetTenant IssueToken RevokeToken ListTokens",
+	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant IssueToken RevokeToken ListTokens",
 }
 
 func TestATenantIsRefusedEveryEndpointThatIsNotPromisedToIt(t *testing.T) {
