@@ -1,6 +1,41 @@
 package main
 
 var mutants = []mutant{
+	{"instances-share-their-keys", []edit{{
+		"internal/statemachine/host/instances/instances.go",
+		`return append(append(b, key...), 0)`,
+		`return append(append(b, key[:min(len(key), 2)]...), 0)`,
+	}}},
+	{"scan-beyond-an-instance", []edit{{
+		"internal/statemachine/host/instances/scope.go",
+		`s.end = EndOf(s.end[:0], s.prefix); len(to) > 0`,
+		`s.end = s.end[:0]; len(to) > 0`,
+	}}},
+	{"answer-another-instances-ticket", []edit{{
+		"internal/statemachine/host/rules.go",
+		`t.service.tickets.Owner(id) == t.instance`,
+		`true`,
+	}}},
+	{"keep-a-destroyed-instances-work", []edit{{
+		"internal/statemachine/host/partitions.go",
+		`w.instance.Destroyed && s.account`,
+		`false && s.account`,
+	}}},
+	{"skip-an-instances-migration", []edit{{
+		"internal/statemachine/host/instances/migrations.go",
+		`s.head.migrated >= due {`,
+		`s.head.migrated >= due || s.Upgrade == nil {`,
+	}}},
+	{"one-session-for-all-instances", []edit{{
+		"internal/gateway/router/instances.go",
+		`c.Session = c.Session.ForInstance(key)`,
+		`_ = key`,
+	}}},
+	{"take-an-earlier-lease-for-a-later", []edit{{
+		"internal/statemachine/host/sessions/leases.go",
+		`start > s.Ran {`,
+		`start != grid.LeaseStart(s.Ran) {`,
+	}}},
 	{"rows-undo-a-migration", []edit{{
 		"internal/statemachine/registry/table.go",
 		"row.Module = nil",

@@ -13,6 +13,13 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
+	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
+	"scan-beyond-an-instance":                {simPackage, "TestClassSeeds"},
+	"answer-another-instances-ticket":        {simPackage, "TestClassSeeds"},
+	"keep-a-destroyed-instances-work":        {simPackage, "TestClassSeeds"},
+	"skip-an-instances-migration":            {simPackage, "TestClassSeeds"},
+	"one-session-for-all-instances":          {simPackage, "TestClassSeeds"},
+	"take-an-earlier-lease-for-a-later":      {simPackage, "TestClassSeeds"},
 	"drop-inline-copies-unconfirmed":         {simPackage, "TestSmallOutcomesOutliveTheGroupThatWasForwardingThem"},
 	"erase-on-the-stable-index-alone":        {simPackage, "TestAStarvedReplicaKeepsItsStateUntilAMajorityWithANewerOneIsInTouch"},
 	"expire-calls-by-an-unsettled-clock":     {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
