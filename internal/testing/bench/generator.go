@@ -88,11 +88,13 @@ func (g *Generator) greet(ctx context.Context) error {
 			continue
 		}
 		calls.Go(func() error {
-			reply, err := callUntilTaken(ctx, g.traffic.calls.Call, s.Address, testservice.MethodAudit, testservice.AuditBody(1, 1))
+			reply, err := callUntilTaken(ctx, g.traffic.calls.Call, s.AddressOf(s.AnyInstance()), testservice.MethodAudit, testservice.AuditBody(1, 1))
 			if err != nil {
 				return fmt.Errorf("%s: %w; has the grid been loaded with this workload?", s.Address, err)
 			}
-			if audit := (&testservice.Reader{Rest: reply.Body}).Audit(); audit.Calls > 0 || audit.Chain != s.Seed || reply.Group != s.Group {
+			audit := (&testservice.Reader{Rest: reply.Body}).Audit()
+			seeded := s.Unfilled || audit.Chain == history.ValuesOf(&s, s.AnyInstance()).Seed
+			if audit.Calls > 0 || !seeded || reply.Group != s.Group {
 				return fmt.Errorf("%s is not as this workload and seed load it: each run needs a freshly loaded grid", s.Address)
 			}
 			return nil

@@ -19,7 +19,7 @@ func (g *Generator) introduce(ctx context.Context) error {
 			for _, b := range bursts {
 				f, caller := &history.Flight{Burst: b}, &g.Plan.Services[b.Caller]
 				method, body := t.checker.Send(f)
-				reply, err := callUntilTaken(ctx, t.calls.Call, caller.Address, method, body)
+				reply, err := callUntilTaken(ctx, t.calls.Call, caller.AddressOf(b.Instance), method, body)
 				if err != nil {
 					return fmt.Errorf("having group %d call the others: %w", caller.Group, err)
 				}

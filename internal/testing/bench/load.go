@@ -5,15 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"meridian/client"
 	"meridian/internal/platform/process"
+	"meridian/internal/testing/history"
 	"meridian/internal/testing/testservice"
 	"meridian/internal/testing/workload"
 )
@@ -24,6 +28,8 @@ const (
 	pageKeys  = 1024
 	// A group is given this much at a time: enough to keep it busy, too little to hold it up for long.
 	groupWindow = 32 // pages
+	// An instance counts as at least this much of that.
+	leastInstanceBytes = 8 << 10
 	// callTime bounds one call. A resend is safe for a little longer.
 	callTime = 4 * time.Minute
 )
@@ -46,14 +52,25 @@ func Load(ctx context.Context, plan *workload.Plan, target Target, module []byte
 	if err := deploy(ctx, plan, c, module, say); err != nil {
 		return fmt.Errorf("creating the services: %w", err)
 	}
-	return eachPage(ctx, plan, plan.Placement().Owner, "filled", say, func(ctx context.Context, p page) error {
+	return eachPage(ctx, plan, toFill(plan), "filled", say, func(ctx context.Context, p page) error {
 		s := &plan.Services[p.service]
-		body := testservice.FillBody(testservice.Values{Seed: s.Seed, Bytes: s.ValueBytes}, p.from, p.to)
-		if _, err := callUntilTaken(ctx, c.Call, s.Address, testservice.MethodFill, body); err != nil {
+		body := testservice.FillBody(history.ValuesOf(s, p.instance), p.from, p.to)
+		if _, err := callUntilTaken(ctx, c.Call, s.AddressOf(p.instance), testservice.MethodFill, body); err != nil {
 			return fmt.Errorf("filling %s: %w", s.Address, err)
 		}
 		return nil
 	})
+}
+
+// toFill returns each service's group, or -1 if it is not filled.
+func toFill(plan *workload.Plan) []int {
+	owners := plan.Placement().Owner
+	for i := range owners {
+		if plan.Services[i].Unfilled {
+			owners[i] = -1
+		}
+	}
+	return owners
 }
 
 // callUntilTaken makes a call again while it is refused for want of capacity. Loading overloads a group on purpose.
@@ -69,9 +86,9 @@ func callUntilTaken(ctx context.Context, call func(context.Context, string, stri
 
 // A readBack is what the services hold at the end.
 type readBack struct {
-	audits []*testservice.Audit // nil for a service that could not be read
-	groups []int                // where each answered
-	err    error                // the first reason for a nil
+	changes []*history.Account // nil for a service that could not be read
+	groups  []int              // where each answered
+	err     error              // the first reason for a nil
 }
 
 // readBackAll has every service read all that it stores.
@@ -84,13 +101,19 @@ func readBackAll(ctx context.Context, plan *workload.Plan, target Target, owners
 	defer c.Close()
 	var mu sync.Mutex
 	sums, pages := make([]testservice.Audit, len(plan.Services)), make([]int, len(plan.Services))
-	back := &readBack{audits: make([]*testservice.Audit, len(plan.Services)), groups: slices.Clone(owners)}
+	back := &readBack{changes: make([]*history.Account, len(plan.Services)), groups: slices.Clone(owners)}
+	changes := make([]history.Account, len(plan.Services))
 	down := make([]atomic.Bool, plan.Grid.Groups) // so that a dead group costs one timeout, not one for each page
 	err = eachPage(ctx, plan, owners, "read back", say, func(ctx context.Context, p page) error {
 		if down[owners[p.service]].Load() {
 			return nil
 		}
-		audit, group, err := auditPage(ctx, c, &plan.Services[p.service], p)
+		s := &plan.Services[p.service]
+		audit, group, err := auditPage(ctx, c, s, p)
+		var change history.Account
+		if s.IsPartition() {
+			change = history.Change(s, p.instance, audit)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -102,11 +125,20 @@ func readBackAll(ctx context.Context, plan *workload.Plan, target Target, owners
 		}
 		sum := &sums[p.service]
 		*sum = testservice.Audit{Calls: audit.Calls, Chain: audit.Chain, Keys: sum.Keys + audit.Keys, Digest: sum.Digest + audit.Digest}
+		changes[p.service] = changes[p.service].Plus(change)
 		if pages[p.service]++; pages[p.service] == p.of {
-			back.audits[p.service], back.groups[p.service] = sum, group
+			back.changes[p.service], back.groups[p.service] = &changes[p.service], group
 		}
 		return nil
 	})
+	var digests errgroup.Group
+	digests.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range plan.Services {
+		if s := &plan.Services[i]; !s.IsPartition() {
+			digests.Go(func() error { changes[i] = history.Change(s, 0, sums[i]); return nil })
+		}
+	}
+	_ = digests.Wait() // nothing fails
 	return back, err
 }
 
@@ -114,14 +146,15 @@ func auditPage(ctx context.Context, c *client.Client, s *workload.Service, p pag
 	if int(p.to) == s.Keys {
 		p.to = 0 // to the very end
 	}
-	reply, err := callUntilTaken(ctx, c.Call, s.Address, testservice.MethodAudit, testservice.AuditBody(p.from, p.to))
+	reply, err := callUntilTaken(ctx, c.Call, s.AddressOf(p.instance), testservice.MethodAudit, testservice.AuditBody(p.from, p.to))
 	r := testservice.Reader{Rest: reply.Body}
 	return r.Audit(), reply.Group, err
 }
 
-// A page is a range of one service's keys.
+// A page is a range of one service's keys, or all of an instance's.
 type page struct {
 	service  int
+	instance int32
 	from, to uint32
 	of       int // pages that the service has
 }
@@ -134,13 +167,18 @@ func eachPage(ctx context.Context, plan *workload.Plan, owners []int, verb strin
 	for group := range plan.Grid.Groups {
 		groups.Go(func() error {
 			window, windowCtx := errgroup.WithContext(ctx)
-			window.SetLimit(groupWindow)
-			for _, p := range pagesOn(plan, owners, group) {
-				if windowCtx.Err() != nil {
+			room := semaphore.NewWeighted(groupWindow * pageBytes)
+			for p := range pagesOn(plan, owners, group) {
+				size, weight := int64(p.to-p.from)*int64(plan.Services[p.service].ValueBytes), int64(pageBytes)
+				if plan.Services[p.service].IsPartition() {
+					weight = min(max(size, leastInstanceBytes), pageBytes)
+				}
+				if room.Acquire(windowCtx, weight) != nil {
 					break
 				}
 				window.Go(func() error {
-					defer bytes.Add(int64(p.to-p.from) * int64(plan.Services[p.service].ValueBytes))
+					defer room.Release(weight)
+					defer bytes.Add(size)
 					return f(windowCtx, p)
 				})
 			}
@@ -150,14 +188,25 @@ func eachPage(ctx context.Context, plan *workload.Plan, owners []int, verb strin
 	return groups.Wait()
 }
 
-func pagesOn(plan *workload.Plan, owners []int, group int) (pages []page) {
-	for i, s := range plan.Services {
-		step := min(pageKeys, max(1, pageBytes/s.ValueBytes))
-		for from := 0; owners[i] == group && from < s.Keys; from += step {
-			pages = append(pages, page{i, uint32(from), uint32(min(from+step, s.Keys)), (s.Keys + step - 1) / step})
+func pagesOn(plan *workload.Plan, owners []int, group int) iter.Seq[page] {
+	return func(yield func(page) bool) {
+		for i, s := range plan.Services {
+			if owners[i] != group {
+				continue
+			}
+			for _, instance := range s.Instances {
+				if !yield(page{i, instance, 0, uint32(s.Keys), len(s.Instances)}) {
+					return
+				}
+			}
+			step := min(pageKeys, max(1, pageBytes/s.ValueBytes))
+			for from := 0; !s.IsPartition() && from < s.Keys; from += step {
+				if !yield(page{i, 0, uint32(from), uint32(min(from+step, s.Keys)), (s.Keys + step - 1) / step}) {
+					return
+				}
+			}
 		}
 	}
-	return pages
 }
 
 // every calls f at each multiple of the period, until the function that it returns is called.

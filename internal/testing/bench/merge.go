@@ -41,7 +41,7 @@ func Merge(ctx context.Context, plan *workload.Plan, target Target, parts []*Par
 		return nil, err
 	}
 	violations := &total.History.Violations
-	total.History.Verify(plan, back.audits)
+	total.History.Verify(plan, back.changes)
 	for i, group := range back.groups {
 		if group != owners[i] {
 			violations.Add(misplaced, "%s answers from group %d, and its moves have left it on %d", plan.Services[i].Address, group, owners[i])

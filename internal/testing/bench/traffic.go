@@ -126,7 +126,7 @@ func (t *traffic) send(session *client.Session, f *flight) {
 	}
 	method, body := t.checker.Send(&f.Flight)
 	f.late = t.now() - f.Due
-	session.GoBy(deadline, t.plan.Services[f.Door()].Address, method, body, f.land)
+	session.GoBy(deadline, t.plan.Services[f.Door()].AddressOf(f.DoorInstance()), method, body, f.land)
 }
 
 func (t *traffic) land(f *flight, reply client.Reply, err error) {

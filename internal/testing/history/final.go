@@ -41,18 +41,26 @@ func (l *ledger) account(share uint32) Account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a := Account{Answered: l.answered, InDoubt: l.sent - l.answered - l.rejected, Links: l.links}
-	values, buffer := l.values(), make([]byte, l.service.ValueBytes)
-	for i, version := range l.versions {
-		if version == 0 {
-			continue
+	buffer := make([]byte, l.service.ValueBytes)
+	add := func(instance int32, w *witness) {
+		values := ValuesOf(l.service, instance)
+		for i, version := range w.versions {
+			if version == 0 {
+				continue
+			}
+			key := uint32(i)*l.shares + share
+			change := testservice.Digest(key, values.Value(buffer, key, version))
+			if int(key) < l.service.Keys {
+				change -= testservice.Digest(key, values.Value(buffer, key, 0))
+			} else {
+				a.NewKeys++
+			}
+			a.Values += change * salt(l.service, instance)
 		}
-		key := uint32(i)*l.shares + share
-		a.Values += testservice.Digest(key, values.Value(buffer, key, version))
-		if int(key) < l.service.Keys {
-			a.Values -= testservice.Digest(key, values.Value(buffer, key, 0))
-		} else {
-			a.NewKeys++
-		}
+	}
+	add(0, &l.only)
+	for instance, w := range l.instances {
+		add(instance, w)
 	}
 	return a
 }
@@ -63,8 +71,7 @@ func (d *Digest) Merge(other *Digest) {
 		d.Services, d.Rejects = make([]Account, len(other.Services)), map[string]int64{}
 	}
 	for i, b := range other.Services {
-		a := d.Services[i]
-		d.Services[i] = Account{a.Answered + b.Answered, a.InDoubt + b.InDoubt, a.Links + b.Links, a.Values + b.Values, a.NewKeys + b.NewKeys}
+		d.Services[i] = d.Services[i].Plus(b)
 	}
 	d.Violations.Merge(other.Violations)
 	for reason, n := range other.Rejects {
@@ -72,38 +79,28 @@ func (d *Digest) Merge(other *Digest) {
 	}
 }
 
-// Verify holds the merged digest of all generators against what each service has read back, and adds
-// what doesn't fit to its violations. A service whose audit is nil could not be read.
-func (d *Digest) Verify(plan *workload.Plan, audits []*testservice.Audit) {
-	filled := make([]uint64, len(plan.Services))
-	forEach(len(filled), func(i int) { filled[i] = digestAsFilled(&plan.Services[i]) })
-	for i, audit := range audits {
+// Verify holds the merged digest of all generators against the Change of each service, and adds
+// what doesn't fit to its violations. A service whose change is nil could not be read.
+func (d *Digest) Verify(plan *workload.Plan, changes []*Account) {
+	for i, read := range changes {
 		s, a, v := &plan.Services[i], d.Services[i], &d.Violations
-		switch keys := uint64(s.Keys) + a.NewKeys; {
-		case audit == nil:
+		switch keys := uint64(s.Keys * max(1, len(s.Instances))); {
+		case read == nil:
 			v.Add(NotWhole, "%s could not be read back", s.Address)
-		case audit.Calls < a.Answered:
-			v.Add(Lost, "%s answered %d calls, and its state holds only %d", s.Address, a.Answered, audit.Calls)
-		case audit.Calls > a.Answered+a.InDoubt:
-			v.Add(Repeated, "%s answered %d calls, and has run %d", s.Address, a.Answered, audit.Calls)
-		case a.InDoubt > 0 && audit.Calls > a.Answered:
+		case read.Answered < a.Answered:
+			v.Add(Lost, "%s answered %d calls, and its state holds only %d", s.Address, a.Answered, read.Answered)
+		case read.Answered > a.Answered+a.InDoubt:
+			v.Add(Repeated, "%s answered %d calls, and has run %d", s.Address, a.Answered, read.Answered)
+		case a.InDoubt > 0 && read.Answered > a.Answered:
 			// Calls with no outcome have run. They are violations already, and what they did is not known.
-		case a.Links != node(audit.Calls, audit.Chain)-node(0, s.Seed):
+		case a.Links != read.Links:
 			v.Add(Forked, "the %d calls that %s answered are not one unbroken history that ends in its state", a.Answered, s.Address)
-		case audit.Keys != keys:
-			v.Add(NotWhole, "%s has %d entries, and should have %d", s.Address, audit.Keys, keys)
-		case audit.Digest != filled[i]+a.Values:
+		case read.NewKeys != a.NewKeys:
+			v.Add(NotWhole, "%s has %d entries, and should have %d", s.Address, keys+read.NewKeys, keys+a.NewKeys)
+		case read.Values != a.Values:
 			v.Add(NotWhole, "the values of %s are not those that its answered calls wrote", s.Address)
 		}
 	}
-}
-
-func digestAsFilled(s *workload.Service) (digest uint64) {
-	values, buffer := valuesOf(s), make([]byte, s.ValueBytes)
-	for key := range uint32(s.Keys) {
-		digest += testservice.Digest(key, values.Value(buffer, key, 0))
-	}
-	return digest
 }
 
 // forEach calls f for 0 to n-1, on all cores.

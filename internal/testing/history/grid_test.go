@@ -54,15 +54,25 @@ func newRig(t *testing.T, plan *workload.Plan) *rig {
 	}
 	r := &rig{t: t, plan: plan, program: p, random: rand.New(rand.NewPCG(1, 2)), stores: map[string]*btree.Map[string, []byte]{}}
 	for i, s := range plan.Services {
-		r.stores[s.Address] = new(btree.Map[string, []byte])
-		r.post(i, testservice.MethodFill, testservice.FillBody(valuesOf(&s), 0, uint32(s.Keys)), func(sandbox.Status, []byte) {})
+		for _, instance := range instancesOf(&s) {
+			if r.stores[s.AddressOf(instance)] = new(btree.Map[string, []byte]); !s.Unfilled {
+				r.post(i, instance, testservice.MethodFill, testservice.FillBody(ValuesOf(&s, instance), 0, uint32(s.Keys)), func(sandbox.Status, []byte) {})
+			}
+		}
 	}
 	r.deliver(0)
 	return r
 }
 
-func (r *rig) post(service int, method string, body []byte, answer func(sandbox.Status, []byte)) {
-	m := sandbox.Message{Self: r.plan.Services[service].Address, Method: []byte(method), Body: bytes.Clone(body)}
+func instancesOf(s *workload.Service) []int32 {
+	if s.IsPartition() {
+		return s.Instances
+	}
+	return []int32{0}
+}
+
+func (r *rig) post(service int, instance int32, method string, body []byte, answer func(sandbox.Status, []byte)) {
+	m := sandbox.Message{Self: r.plan.Services[service].AddressOf(instance), Method: []byte(method), Body: bytes.Clone(body)}
 	r.queue = append(r.queue, &letter{m, answer})
 }
 
@@ -115,7 +125,7 @@ func (r *rig) play(generators int, beforeAudit func()) *Digest {
 			if f := new(Flight); sources[i].Next(&f.Burst) {
 				more, flying[f], f.By = true, c, r.by
 				method, body := c.Send(f)
-				r.post(f.Door(), method, body, func(_ sandbox.Status, reply []byte) {
+				r.post(f.Door(), f.DoorInstance(), method, body, func(_ sandbox.Status, reply []byte) {
 					c.Replied(f, reply)
 					delete(flying, f)
 				})
@@ -142,15 +152,18 @@ func (r *rig) play(generators int, beforeAudit func()) *Digest {
 	return total
 }
 
-func (r *rig) audit() []*testservice.Audit {
-	audits := make([]*testservice.Audit, len(r.plan.Services))
-	for i := range audits {
-		r.post(i, testservice.MethodAudit, testservice.AuditBody(0, 0), func(_ sandbox.Status, reply []byte) {
-			audits[i] = new((&testservice.Reader{Rest: reply}).Audit())
-		})
+func (r *rig) audit() []*Account {
+	changes := make([]*Account, len(r.plan.Services))
+	for i := range changes {
+		changes[i] = new(Account)
+		for _, instance := range instancesOf(&r.plan.Services[i]) {
+			r.post(i, instance, testservice.MethodAudit, testservice.AuditBody(0, 0), func(_ sandbox.Status, reply []byte) {
+				*changes[i] = changes[i].Plus(Change(&r.plan.Services[i], instance, (&testservice.Reader{Rest: reply}).Audit()))
+			})
+		}
 	}
 	r.deliver(0)
-	return audits
+	return changes
 }
 
 type rigHost struct {

@@ -12,7 +12,7 @@
 // What a sum can't show is checked at once, while the call is still in memory: that a caller's calls ran
 // in the order it made them, and that no call ran on a state older than one already seen.
 //
-// Memory grows with the services, their keys and the calls in flight, and not with the length of the run.
+// Memory grows with the services and instances, their keys and the calls in flight, and not with the length of the run.
 package history
 
 import (
@@ -96,18 +96,18 @@ func (c *Checker) encode(f *Flight, first int) {
 		if f.step = f.step[:0]; f.By != 0 {
 			f.step = testservice.AppendDeadline(f.step, f.By)
 		}
-		f.step = testservice.AppendStep(f.step, c.plan.Services[planned.Callee].Address, planned.Payload, f.request)
+		f.step = testservice.AppendStep(f.step, c.plan.Services[planned.Callee].AddressOf(planned.Instance), planned.Payload, f.request)
 	}
 }
 
 func (f *Flight) line(i int) lineID {
-	switch {
-	case f.Probe:
-		return lineID{workload.Client, probed}
-	case i%f.Depth > 0:
-		return lineID{int32(f.CallerOf(i)), relayed}
+	id := lineID{int32(f.CallerOf(i)), f.InstanceOf(i), f.Calls[i].Instance, driven}
+	if f.Probe {
+		id.cause = probed
+	} else if i%f.Depth > 0 {
+		id.cause = relayed
 	}
-	return lineID{int32(f.Caller), driven}
+	return id
 }
 
 // Replied checks the reply to f.
@@ -164,7 +164,7 @@ func (c *Checker) follow(f *Flight, first int, result testservice.Result) {
 			f.calls[i].rank = callerPosition
 		}
 		if kind, text := c.ledgers[f.Calls[i].Callee].answer(&f.calls[i], receipt, f.Write, f.Calls[i].Keys); kind != "" {
-			c.violate(kind, "%s, called by %s at %v, %s", c.name(f.Calls[i].Callee), c.name(f.CallerOf(i)), f.Due, text)
+			c.violate(kind, "%s, called by %s at %v, %s", c.plan.Services[f.Calls[i].Callee].AddressOf(f.Calls[i].Instance), c.name(f.CallerOf(i)), f.Due, text)
 		}
 		callerPosition = receipt.Position
 	}

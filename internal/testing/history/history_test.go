@@ -190,7 +190,7 @@ func TestStateThatIsNotWholeIsCaught(t *testing.T) {
 		"a value is missing": func(r *rig, s *workload.Service) { r.stores[s.Address].Delete(key) },
 		"a stray entry":      func(r *rig, s *workload.Service) { r.stores[s.Address].Set("d", nil) },
 		"a value is stale": func(r *rig, s *workload.Service) {
-			r.stores[s.Address].Set(key, valuesOf(s).Value(nil, 1, 0))
+			r.stores[s.Address].Set(key, ValuesOf(s, 0).Value(nil, 1, 0))
 		},
 		"a bit is flipped": func(r *rig, s *workload.Service) {
 			value, _ := r.stores[s.Address].Get(key)

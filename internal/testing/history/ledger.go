@@ -10,12 +10,13 @@ import (
 
 // A call is what has to be remembered until its answer comes.
 type call struct {
-	sum   uint64 // of its body
-	floor uint64 // the highest position that its callee had answered from when it was sent
-	rank  uint64 // rises with the order in which its line's calls were made
-	line  *line
-	era   uint32
-	fate  fate
+	sum    uint64 // of its body
+	floor  uint64 // the highest position that its callee had answered from when it was sent
+	rank   uint64 // rises with the order in which its line's calls were made
+	line   *line
+	callee *witness
+	era    uint32
+	fate   fate
 }
 
 type fate uint8
@@ -31,35 +32,52 @@ type ledger struct {
 	service *workload.Service
 	shares  uint32
 
-	mu       sync.Mutex
-	sent     uint64
-	answered uint64
-	rejected uint64
-	links    uint64
-	highest  uint64 // position
-	recent   uint64 // bit i is set if position highest-i has been seen
-	lines    map[lineID]*line
+	mu        sync.Mutex
+	sent      uint64
+	answered  uint64
+	rejected  uint64
+	links     uint64
+	lines     map[lineID]*line
+	only      witness            // of a plain service
+	instances map[int32]*witness // of a partition: those that have been called
+}
+
+// A witness is what has been seen of one history.
+type witness struct {
+	highest  uint64   // position
+	recent   uint64   // bit i is set if position highest-i has been seen
 	versions []uint64 // of this generator's own keys, as of the writes that were answered
+}
+
+func (l *ledger) witness(instance int32) *witness {
+	w := &l.only
+	if l.service.IsPartition() {
+		if l.instances == nil {
+			l.instances = map[int32]*witness{}
+		}
+		if w = l.instances[instance]; w == nil {
+			w = new(witness)
+			l.instances[instance] = w
+		}
+	}
+	if w.versions == nil {
+		w.versions = make([]uint64, l.service.Keys/int(l.shares)+1)
+	}
+	return w
 }
 
 // node is the hash of one point of a service's history.
 func node(position, chain uint64) uint64 { return testservice.Mix(chain + testservice.Mix(position)) }
 
-func (l *ledger) values() testservice.Values { return valuesOf(l.service) }
-
-func valuesOf(s *workload.Service) testservice.Values {
-	return testservice.Values{Seed: s.Seed, Bytes: s.ValueBytes}
-}
-
 func (l *ledger) send(c *call, id lineID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sent++
-	c.floor, c.rank = l.highest, l.sent
+	c.callee = l.witness(id.to)
+	c.floor, c.rank = c.callee.highest, l.sent
 	if c.line = l.lines[id]; c.line == nil {
 		if l.lines == nil {
 			l.lines = map[lineID]*line{}
-			l.versions = make([]uint64, l.service.Keys/int(l.shares)+1)
 		}
 		c.line = newLine(id)
 		l.lines[id] = c.line
@@ -72,13 +90,14 @@ func (l *ledger) answer(c *call, r testservice.Receipt, wrote bool, keys []uint3
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.answered++
-	l.links += node(r.Position, testservice.Link(r.Prior, c.sum)) - node(r.Position-1, r.Prior)
-	taken := l.take(r.Position)
+	w, instance := c.callee, c.line.id.to
+	l.links += salt(l.service, instance) * (node(r.Position, testservice.Link(r.Prior, c.sum)) - node(r.Position-1, r.Prior))
+	taken := w.take(r.Position)
 	other, inOrder := c.line.place(c.rank, r.Position)
 	l.leave(c, answered)
 	if wrote {
 		for _, key := range keys {
-			l.versions[key/l.shares] = max(l.versions[key/l.shares], r.Position)
+			w.versions[key/l.shares] = max(w.versions[key/l.shares], r.Position)
 		}
 	}
 	switch {
@@ -89,28 +108,28 @@ func (l *ledger) answer(c *call, r testservice.Receipt, wrote bool, keys []uint3
 	case !inOrder:
 		return Reordered, fmt.Sprintf("ran two of that caller's calls the wrong way round, at positions %d and %d", r.Position, other)
 	case !wrote:
-		return l.checkRead(keys[0], r)
+		return l.checkRead(w, instance, keys[0], r)
 	}
 	return "", ""
 }
 
 // take reports whether a position has been seen before. It remembers only the latest few, to name a fork
 // when it happens: the sum of the links finds any other at the end.
-func (l *ledger) take(position uint64) (taken bool) {
-	if position > l.highest {
-		l.recent <<= position - l.highest
-		l.highest = position
+func (w *witness) take(position uint64) (taken bool) {
+	if position > w.highest {
+		w.recent <<= position - w.highest
+		w.highest = position
 	}
-	bit := uint64(1) << (l.highest - position)
-	taken = l.recent&bit != 0
-	l.recent |= bit
+	bit := uint64(1) << (w.highest - position)
+	taken = w.recent&bit != 0
+	w.recent |= bit
 	return taken
 }
 
 // checkRead holds a read against the last write that is known to have run before it.
-func (l *ledger) checkRead(key uint32, r testservice.Receipt) (Kind, string) {
-	version, told := l.values().Version(key, r.Stamp)
-	written := l.versions[key/l.shares]
+func (l *ledger) checkRead(w *witness, instance int32, key uint32, r testservice.Receipt) (Kind, string) {
+	version, told := ValuesOf(l.service, instance).Version(key, r.Stamp)
+	written := w.versions[key/l.shares]
 	switch {
 	case !told || int(key) >= l.service.Keys:
 	case version >= r.Position:

@@ -8,8 +8,9 @@ import (
 
 // A lineID names a sequence of calls to one callee whose order is known.
 type lineID struct {
-	caller int32
-	cause  cause
+	caller   int32
+	from, to int32 // the instances at both ends, where those are partitions
+	cause    cause
 }
 
 // A cause is why calls were made. The generator knows the order of those with the same cause.

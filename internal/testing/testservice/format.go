@@ -185,6 +185,9 @@ type Values struct {
 	Bytes int
 }
 
+// InstanceSeed returns the seed of the instance with a rank.
+func InstanceSeed(rank uint64) uint64 { return Mix(rank + 1) }
+
 // A stamp is the first word of a value. It looks random, and yet tells the version.
 const (
 	stampStep    = 0x9e3779b97f4a7c15

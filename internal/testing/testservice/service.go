@@ -53,7 +53,10 @@ func driveKey(ticket uint64) string {
 
 // call runs a Request.
 func call(c *sdk.Context, body []byte) ([]byte, error) {
-	head, _ := c.Get(headKey)
+	head, found := c.Get(headKey)
+	if !found && c.Key() != "" {
+		head = begin(c)
+	}
 	if len(head) != 32 {
 		return nil, errors.New(Damaged + "the head of the chain is missing")
 	}
@@ -91,6 +94,22 @@ func call(c *sdk.Context, body []byte) ([]byte, error) {
 		return nil, c.ReplyTo(ticket, Result{0, Refused, []byte(err.Error())}.append(receipt))
 	}
 	return nil, nil
+}
+
+// begin gives an instance that has not been filled one value, and returns its head. Its key is RANK-VALUE_BYTES.
+func begin(c *sdk.Context) []byte {
+	var numbers [2]uint64
+	at := 0
+	for _, digit := range []byte(c.Key()) {
+		if digit == '-' {
+			at = 1
+		} else {
+			numbers[at] = 10*numbers[at] + uint64(digit-'0')
+		}
+	}
+	values := Values{InstanceSeed(numbers[0]), int(numbers[1])}
+	c.Put(valueKey(0), values.Value(scratch.bulk[:], 0, 0))
+	return appendWords(c.Buffer(32), 0, values.Seed, values.Seed, uint64(values.Bytes))
 }
 
 // compute is the work of a call. Each round needs the last one's result, so none can be skipped.

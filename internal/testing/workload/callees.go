@@ -7,11 +7,12 @@ package workload
 // distinct ones, and keeps the repeats. Choosing evenly from that list leaves the skew as it was asked
 // for, where choosing evenly among the distinct peers would flatten it.
 type callees struct {
-	services []Service
-	from, to span // from is Client alone for traffic from outside
-	ranks    zipf
-	onGroup  []int     // how many of the callees started on each group
-	peers    [][]int32 // by caller; nil where any callee will do
+	services  []Service
+	from, to  span // from is Client alone for traffic from outside
+	ranks     zipf
+	instances *population // of the callees, or nil. Then those are what is drawn, wherever they are
+	onGroup   []int       // how many of the callees started on each group
+	peers     [][]int32   // by caller; nil where any callee will do
 }
 
 // maxDraws bounds the search for one callee, which a steep skew can make endless.
@@ -19,6 +20,9 @@ const maxDraws = 64
 
 func (p *Plan) newCallees(from, to span, t *Traffic, r random) *callees {
 	c := &callees{services: p.Services, from: from, to: to, ranks: newZipf(to.count, t.Skew)}
+	if c.instances = p.populations[t.To]; c.instances != nil {
+		c.ranks = newZipf(len(c.instances.partition), t.Skew)
+	}
 	c.onGroup = make([]int, p.Grid.Groups)
 	for _, s := range p.Services[to.first:][:to.count] {
 		c.onGroup[s.Group]++
@@ -34,7 +38,7 @@ func (p *Plan) newCallees(from, to span, t *Traffic, r random) *callees {
 
 // shunned returns the group that a caller doesn't call, or -1.
 func (c *callees) shunned(caller int) int {
-	if caller == Client || c.onGroup[c.services[caller].Group] == c.to.count {
+	if caller == Client || c.instances != nil || c.onGroup[c.services[caller].Group] == c.to.count {
 		return -1
 	}
 	return c.services[caller].Group
@@ -61,11 +65,14 @@ func (c *callees) drawPeers(caller, peers int, r *random) []int32 {
 	return list
 }
 
-func (c *callees) draw(caller int, r *random) int {
-	if peers := c.peers[caller-c.from.first]; peers != nil {
-		return int(peers[r.below(len(peers))])
+func (c *callees) draw(caller int, r *random) (callee int, instance int32) {
+	if c.instances != nil {
+		return c.instances.place(c.ranks.draw(r))
 	}
-	return c.drawAny(caller, r)
+	if peers := c.peers[caller-c.from.first]; peers != nil {
+		return int(peers[r.below(len(peers))]), 0
+	}
+	return c.drawAny(caller, r), 0
 }
 
 func (c *callees) drawAny(caller int, r *random) (callee int) {
@@ -101,8 +108,12 @@ func (c *callees) spread(made []float64) []float64 {
 		}
 	}
 	weights := make([]float64, c.to.count)
-	for rank := range weights {
-		weights[rank] = c.ranks.weight(rank)
+	for rank := range c.ranks.n {
+		if c.instances != nil {
+			weights[c.instances.partition[rank]] += c.ranks.weight(rank)
+		} else {
+			weights[rank] = c.ranks.weight(rank)
+		}
 	}
 	for g, rate := range shunning {
 		if rate > 0 {

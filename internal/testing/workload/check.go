@@ -13,19 +13,21 @@ import (
 
 // Limits on what a workload may ask for.
 const (
-	maxDuration   = 24 * time.Hour
-	maxSize       = 1 << 40 // bytes
-	maxServices   = 1 << 20
-	maxKeys       = 1 << 30 // of one service
-	maxValueBytes = 1 << 20 // of one value, and of all that one call writes
-	maxRate       = 1e8     // calls a second
-	maxSkew       = 10
-	maxDepth      = 32
-	maxBurst      = 1024
-	maxDriveKeys  = 1 << 16              // named in one drive call
-	maxWork       = 5 * time.Millisecond // what is sure to fit in a message's fuel
-	maxWrites     = 1024                 // likewise
-	maxRepeats    = 100_000
+	maxDuration      = 24 * time.Hour
+	maxSize          = 1 << 40 // bytes
+	maxServices      = 1 << 20
+	maxInstances     = 100_000_000 // of one class
+	maxInstanceBytes = 256 << 10   // so that one call fills it
+	maxKeys          = 1 << 30     // of one service
+	maxValueBytes    = 1 << 20     // of one value, and of all that one call writes
+	maxRate          = 1e8         // calls a second
+	maxSkew          = 10
+	maxDepth         = 32
+	maxBurst         = 1024
+	maxDriveKeys     = 1 << 16              // named in one drive call
+	maxWork          = 5 * time.Millisecond // what is sure to fit in a message's fuel
+	maxWrites        = 1024                 // likewise
+	maxRepeats       = 100_000
 )
 
 var className = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -89,6 +91,12 @@ func (w *Workload) checkClass(f mistakes, c Class) {
 	f.unless(c.Modules >= 0, "modules is negative")
 	f.unless(c.Value <= maxValueBytes, "value must be at most 1MiB")
 	f.unless(c.State.Max/c.Value <= maxKeys, "state must be at most %d values", maxKeys)
+	f.unless(c.Instances >= 0 && c.Instances <= maxInstances, "instances must be at most %d", maxInstances)
+	if c.Instances > 0 {
+		f.unless(c.Count <= grid.MaxPartitions, "count is of partitions, and must be at most %d", grid.MaxPartitions)
+		f.unless(c.Modules == 0, "a class with instances has one module")
+		f.unless(c.State.Max <= maxInstanceBytes && c.State.Max/c.Value <= maxWrites, "an instance's state must be at most 256KiB, and %d values", maxWrites)
+	}
 	for _, g := range c.On {
 		f.unless(w.hasGroup(g), "on names group %d, which the grid lacks", g)
 	}
@@ -102,6 +110,7 @@ func (w *Workload) checkTraffic(f mistakes, t Traffic) {
 	f.unless(t.Skew >= 0 && t.Skew <= maxSkew, "skew must be from 0 to %d", maxSkew)
 	f.unless(t.KeySkew >= 0 && t.KeySkew <= maxSkew, "key_skew must be from 0 to %d", maxSkew)
 	f.unless(t.Peers >= 0, "peers is negative")
+	f.unless(t.Peers == 0 || to < 0 || w.Classes[to].Instances == 0, "peers is not for calls to instances")
 	f.unless(t.Payload.Max <= grid.MaxBodyBytes, "payload must be at most 1MiB")
 	f.unless(t.Writes >= 0 && t.Writes <= maxWrites, "writes must be from 0 to %d", maxWrites)
 	f.unless(to < 0 || Size(t.Writes)*w.Classes[to].Value <= maxValueBytes, "one call may write at most 1MiB")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"meridian/internal/protocol/grid"
 )
 
 // Client stands for an outside client wherever a service's index is expected.
@@ -15,10 +17,11 @@ const Client = -1
 // goroutine may use it.
 type Plan struct {
 	*Workload
-	Services []Service // class by class, each in the order of its ranking
-	flows    []flow    // one for each block of traffic
-	first    []int     // where each class starts in Services
-	index    map[string]int
+	Services    []Service // class by class, each in the order of its ranking
+	flows       []flow    // one for each block of traffic
+	first       []int     // where each class starts in Services
+	index       map[string]int
+	populations map[string]*population // of the classes that have instances
 }
 
 // A Service is one member of a class.
@@ -29,15 +32,22 @@ type Service struct {
 	Module     int // which variant of the code it has
 	Keys       int // its values are numbered from 0
 	ValueBytes int
-	Seed       uint64 // of its values
+	Seed       uint64  // of its values
+	Instances  []int32 // if it is a partition: their ranks. The keys and values are then each instance's
+	Unfilled   bool    // each is made by its first call
 }
 
 // Bytes is the size of the service's values at the start.
-func (s *Service) Bytes() int64 { return int64(s.Keys) * int64(s.ValueBytes) }
+func (s *Service) Bytes() int64 {
+	if s.Unfilled {
+		return 0
+	}
+	return int64(s.Keys) * int64(s.ValueBytes) * int64(max(1, len(s.Instances)))
+}
 
 // NewPlan makes the plan of w, which must not change afterwards.
 func NewPlan(w *Workload) *Plan {
-	p := &Plan{Workload: w, index: map[string]int{}}
+	p := &Plan{Workload: w, index: map[string]int{}, populations: map[string]*population{}}
 	modules := 1
 	for i, c := range w.Classes {
 		p.first = append(p.first, len(p.Services))
@@ -52,8 +62,14 @@ func NewPlan(w *Workload) *Plan {
 			if c.Modules > 0 {
 				s.Module = modules + n%c.Modules
 			}
+			if c.Instances > 0 {
+				s.Address, s.Unfilled = grid.PartitionAddress(c.Name, n), c.State.Max == 0
+			}
 			p.index[s.Address] = len(p.Services)
 			p.Services = append(p.Services, s)
+		}
+		if c.Instances > 0 {
+			p.populations[c.Name] = p.populate(c)
 		}
 		modules += min(c.Modules, c.Count)
 	}

@@ -12,8 +12,9 @@ import (
 type Burst struct {
 	ID       uint64 // differs from that of every other burst
 	Due      time.Duration
-	Block    int // its place among the workload's blocks of traffic; 0 for a probe
-	Caller   int // a service, or Client
+	Block    int   // its place among the workload's blocks of traffic; 0 for a probe
+	Caller   int   // a service, or Client
+	Instance int32 // the caller, if that is a partition
 	Depth    int
 	Work     time.Duration // in each call
 	Deadline time.Duration // how long after Due its calls may still begin, or 0 for any time
@@ -24,9 +25,10 @@ type Burst struct {
 
 // A Call is one call of a Burst.
 type Call struct {
-	Callee  int
-	Payload int // bytes
-	Keys    []uint32
+	Callee   int
+	Instance int32 // if that is a partition
+	Payload  int   // bytes
+	Keys     []uint32
 }
 
 // Door is the service that the generator itself calls.
@@ -35,6 +37,22 @@ func (b *Burst) Door() int {
 		return b.Calls[0].Callee
 	}
 	return b.Caller
+}
+
+// DoorInstance is the door's instance, if it is a partition.
+func (b *Burst) DoorInstance() int32 {
+	if b.Caller == Client {
+		return b.Calls[0].Instance
+	}
+	return b.Instance
+}
+
+// InstanceOf returns the instance that makes Calls[i], if a partition does.
+func (b *Burst) InstanceOf(i int) int32 {
+	if i%b.Depth == 0 {
+		return b.Instance
+	}
+	return b.Calls[i-1].Instance
 }
 
 // CallerOf returns who makes Calls[i].
@@ -67,10 +85,11 @@ type flow struct {
 	*Traffic
 	seed          random
 	bursts        int64
-	gap           float64   // between bursts, in nanoseconds
-	first, onward *callees  // for first calls, and for those that callees make
-	keys          []zipf    // by callee
-	in, out       []float64 // calls a second, by service
+	gap           float64     // between bursts, in nanoseconds
+	first, onward *callees    // for first calls, and for those that callees make
+	callers       *population // or nil
+	keys          []zipf      // by callee
+	in, out       []float64   // calls a second, by service
 }
 
 func (p *Plan) newFlow(block int) flow {
@@ -79,7 +98,7 @@ func (p *Plan) newFlow(block int) flow {
 	if t.From != Outside {
 		from = p.span(t.From)
 	}
-	f := flow{Traffic: t, seed: newRandom(p.Seed, forBursts, uint64(block))}
+	f := flow{Traffic: t, callers: p.populations[t.From], seed: newRandom(p.Seed, forBursts, uint64(block))}
 	f.bursts = int64(math.Round(t.Rate * t.For.D().Seconds() / float64(t.Burst)))
 	f.gap = float64(t.For) / float64(max(f.bursts, 1))
 	f.first = p.newCallees(from, to, t, newRandom(p.Seed, forPeers, uint64(block), 0))
@@ -115,11 +134,12 @@ func (f *flow) rates(services int) (in, out []float64) {
 
 // A head is the start of a burst: enough to tell when it is due and whose it is.
 type head struct {
-	number int64
-	id     uint64
-	due    time.Duration
-	door   int
-	rest   random
+	number   int64
+	id       uint64
+	due      time.Duration
+	door     int
+	instance int32
+	rest     random
 }
 
 // head computes the start of a burst. Each burst falls at a random point of its own stretch of time:
@@ -128,7 +148,9 @@ func (f *flow) head(number int64) head {
 	r := newRandom(uint64(f.seed) + uint64(number))
 	h := head{number: number, id: r.next(), due: f.At.D() + time.Duration((float64(number)+r.float())*f.gap)}
 	if f.From == Outside {
-		h.door = f.first.draw(Client, &r)
+		h.door, h.instance = f.first.draw(Client, &r)
+	} else if f.callers != nil {
+		h.door, h.instance = f.callers.place(r.below(len(f.callers.partition)))
 	} else {
 		h.door = f.first.from.first + r.below(f.first.from.count)
 	}
@@ -139,24 +161,25 @@ func (f *flow) head(number int64) head {
 func (f *flow) fill(b *Burst, h head, share Share) {
 	keysEach, r := max(f.Writes, 1), &h.rest
 	*b = Burst{
-		ID: h.id, Due: h.due, Caller: h.door, Depth: f.Depth, Work: f.Work.D(), Deadline: f.Deadline.D(), Write: f.Writes > 0,
+		ID: h.id, Due: h.due, Caller: h.door, Instance: h.instance, Depth: f.Depth, Work: f.Work.D(), Deadline: f.Deadline.D(), Write: f.Writes > 0,
 		Calls: b.Calls[:0], keys: slices.Grow(b.keys[:0], f.Burst*f.Depth*keysEach),
 	}
 	for i := range f.Burst * f.Depth {
 		var callee int
+		var instance int32
 		switch {
 		case i%f.Depth > 0:
-			callee = f.onward.draw(b.Calls[i-1].Callee, r)
+			callee, instance = f.onward.draw(b.Calls[i-1].Callee, r)
 		case f.From == Outside:
-			b.Caller, callee = Client, h.door
+			b.Caller, b.Instance, callee, instance = Client, 0, h.door, h.instance
 		default:
-			callee = f.first.draw(b.Caller, r)
+			callee, instance = f.first.draw(b.Caller, r)
 		}
 		keys := &f.keys[callee-f.first.to.first]
 		for range keysEach {
 			b.keys = append(b.keys, share.key(keys.draw(r), keys.n))
 		}
-		b.Calls = append(b.Calls, Call{callee, int(f.Payload.draw(r)), b.keys[i*keysEach:]})
+		b.Calls = append(b.Calls, Call{callee, instance, int(f.Payload.draw(r)), b.keys[i*keysEach:]})
 	}
 }
 
@@ -229,7 +252,7 @@ func (s *Source) Next(b *Burst) bool {
 func (p *Plan) Probe(b *Burst, service int, due time.Duration) {
 	r := newRandom(p.Seed, forProbes, uint64(service), uint64(due))
 	*b = Burst{ID: r.next(), Due: due, Caller: Client, Depth: 1, Calls: b.Calls[:0], keys: append(b.keys[:0], 0)}
-	b.Calls = append(b.Calls, Call{Callee: service, Keys: b.keys})
+	b.Calls = append(b.Calls, Call{Callee: service, Instance: p.Services[service].AnyInstance(), Keys: b.keys})
 }
 
 // Introductions returns, for each group, the bursts in which one of its services reads a value on every other. There are none
@@ -250,9 +273,9 @@ func (p *Plan) Introductions() (byGroup [][]Burst) {
 		var bursts []Burst
 		for callees := range slices.Chunk(slices.Concat(envoys[i+1:], envoys[:i]), burst) {
 			r := newRandom(p.Seed, forIntroductions, uint64(caller), uint64(callees[0]))
-			b := Burst{ID: r.next(), Caller: caller, Depth: 1}
+			b := Burst{ID: r.next(), Caller: caller, Instance: p.Services[caller].AnyInstance(), Depth: 1}
 			for _, callee := range callees {
-				b.Calls = append(b.Calls, Call{Callee: callee, Keys: []uint32{0}})
+				b.Calls = append(b.Calls, Call{Callee: callee, Instance: p.Services[callee].AnyInstance(), Keys: []uint32{0}})
 			}
 			bursts = append(bursts, b)
 		}

@@ -40,6 +40,8 @@ type Class struct {
 	On    []int  `toml:"on"`
 	// Modules is how many modules of its own the class is dealt. With 0, it has the one that such classes share.
 	Modules int `toml:"modules" json:",omitempty"`
+	// Instances, unless it is 0, makes this a class in the grid too, with Count partitions. State is then each instance's.
+	Instances int `toml:"instances" json:",omitempty"`
 }
 
 // Traffic is a steady flow of calls from one class, or from outside, to another.
