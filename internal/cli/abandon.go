@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,10 +35,19 @@ Look first with "meridian inspect ADDRESS replies": an old reply may only be wai
 			return nil
 		},
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			done, err := ask(ctx, r, r.api.Abandon, &apiv1.AbandonRequest{Address: args[0], OlderThan: durationpb.New(olderThan)})
+			var ended atomic.Uint64
+			abandon := func(address string) error {
+				done, err := ask(ctx, r, r.api.Abandon, &apiv1.AbandonRequest{Address: address, OlderThan: durationpb.New(olderThan)})
+				ended.Add(uint64(done.GetAbandoned()))
+				return err
+			}
+			err := r.orItsPartitions(ctx, args[0], func() error { return abandon(args[0]) }, func(partitions []*apiv1.Service) error {
+				return r.eachPartition(partitions, "done", func(s *apiv1.Service) error { return abandon(s.Address) })
+			})
 			if err != nil {
 				return err
 			}
+			done := &apiv1.AbandonResponse{Abandoned: ended.Load()}
 			return r.print(done, func(w io.Writer) { fmt.Fprintf(w, "Abandoned %s of %s.\n", repliesText(int(done.Abandoned)), args[0]) })
 		}),
 	}

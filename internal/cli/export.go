@@ -30,16 +30,24 @@ checks them against its digest. It has every call that was confirmed before it b
 FILE is replaced only by a complete export.
 
 Timers, calls that the service waits for and replies that it has put off can't be part of
-an export. A service that has any is refused, unless --data-only says to do without them.`,
+an export. A service that has any is refused, unless --data-only says to do without them.
+
+The address may be a class's name. Each partition is then read at a moment of its own.`,
 		Example:           "  meridian export visits visits.export",
 		Args:              arguments("ADDRESS", "FILE"),
 		ValidArgsFunction: completeFirst(completeAddresses),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			end, err := r.exportTo(ctx, &apiv1.ExportRequest{Address: args[0], DataOnly: dataOnly}, args[1])
-			if err != nil {
-				return err
+			if _, isPartition := grid.ClassOf(args[0]); isPartition {
+				return errPartitionsExport
 			}
-			return r.say(end, "%s is saved in %s: %s", args[0], args[1], contentsText(end))
+			request := &apiv1.ExportRequest{Address: args[0], DataOnly: dataOnly}
+			return r.orItsPartitions(ctx, args[0], func() error {
+				end, err := r.exportTo(ctx, request, args[1])
+				if err != nil {
+					return err
+				}
+				return r.say(end, "%s is saved in %s: %s", args[0], args[1], contentsText(end))
+			}, func(partitions []*apiv1.Service) error { return exportClass(ctx, r, request, partitions, args[1]) })
 		}),
 	}
 	// Gains an export of a service that has timers or calls under way; that was not measured. Off, since the file then lacks
@@ -48,16 +56,26 @@ an export. A service that has any is refused, unless --data-only says to do with
 	return cmd
 }
 
+var errPartitionsExport = errors.New("a partition can't be imported alone: export its whole class")
+
 func (r *remote) exportTo(ctx context.Context, request *apiv1.ExportRequest, path string) (end *apiv1.ExportEnd, err error) {
 	err = writeWhole(path, func(w io.Writer) (err error) {
-		for began := time.Now(); ; { // a token's limits refuse a request before any of its answer
-			end, err = r.export(ctx, request, archive.NewWriter(w))
-			if !overRate(err) || time.Since(began) > r.config.Timeout || pause(ctx, time.Second) != nil {
-				return err
-			}
-		}
+		progress := r.newGauge("exported", 0)
+		defer progress.close()
+		end, err = r.exportWhenAllowed(ctx, request, archive.NewWriter(w).Write, progress.add)
+		return err
 	})
 	return end, err
+}
+
+// exportWhenAllowed waits for the token's limits, which refuse a request before any of its answer.
+func (r *remote) exportWhenAllowed(ctx context.Context, request *apiv1.ExportRequest, write func(*apiv1.ExportResponse) error, received func(bytes int)) (*apiv1.ExportEnd, error) {
+	for began := time.Now(); ; {
+		end, err := r.export(ctx, request, write, received)
+		if !overRate(err) || time.Since(began) > r.config.Timeout || pause(ctx, time.Second) != nil {
+			return end, err
+		}
+	}
 }
 
 func contentsText(end *apiv1.ExportEnd) string {
@@ -68,19 +86,17 @@ func contentsText(end *apiv1.ExportEnd) string {
 	return text
 }
 
-func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, file *archive.Writer) (end *apiv1.ExportEnd, err error) {
+func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, write func(*apiv1.ExportResponse) error, received func(bytes int)) (end *apiv1.ExportEnd, err error) {
 	stream, err := r.api.Export(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, r.explainExport(err)
 	}
 	defer stream.Close()
-	progress := r.newGauge("exported", 0)
-	defer progress.close()
 	for stream.Receive() {
-		if err := file.Write(stream.Msg()); err != nil {
+		if err := write(stream.Msg()); err != nil {
 			return nil, err
 		}
-		progress.add(len(stream.Msg().GetPage()))
+		received(len(stream.Msg().GetPage()))
 		end = stream.Msg().GetEnd()
 	}
 	if err := stream.Err(); err != nil {
@@ -115,34 +131,38 @@ Anyone else's import is their own.`,
 		Args:    arguments("FILE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
 			// A damaged file must be found out first, as even a failed import uses up its address.
-			file, summary, err := openArchive(args[0])
+			file, sections, err := openArchive(args[0])
 			if err != nil {
 				return advise(err, `Nothing was imported. "meridian export" makes such files.`)
 			}
 			defer file.Close()
+			head, fill := sections[0].Head, r.importService
+			if head.Class != nil {
+				fill = r.importClass
+			}
 			if address == "" {
-				address = summary.Head.Address
+				address, _ = grid.ClassOf(head.Address)
 			}
-			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, summary.Head.Owner)}
-			if grid.Prefix(address) == summary.Head.Tenant {
-				wanted.Tenant = summary.Head.Tenant // or in another grid, all who have no tenant could call it
+			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, head.Owner)}
+			if grid.Prefix(address) == head.Tenant {
+				wanted.Tenant = head.Tenant // or in another grid, all who have no tenant could call it
 			}
-			service, err := r.beginImport(ctx, summary, wanted)
-			if connect.CodeOf(err) == connect.CodePermissionDenied && wanted.Owner != owner { // it is no operator's import
+			service, end, err := fill(ctx, file, sections, wanted)
+			if connect.CodeOf(err) == connect.CodePermissionDenied && service == nil && wanted.Owner != owner { // it is no operator's import
 				wanted.Owner = ""
-				service, err = r.beginImport(ctx, summary, wanted)
+				service, end, err = fill(ctx, file, sections, wanted)
 			}
 			if err != nil {
-				return err
-			}
-			if err := r.load(ctx, file, summary, service); err != nil {
 				return err
 			}
 			whose := fmt.Sprintf("%q", service.Owner)
 			if service.Tenant != "" {
 				whose = fmt.Sprintf("the tenant %q, and is %s", service.Tenant, service.Audience.Words())
 			}
-			return r.say(service, "%s runs on group %d: %s. It belongs to %s.", address, service.Group, contentsText(summary.End), whose)
+			if head.Class != nil {
+				return r.say(service, "The class %s has %s: %s. It belongs to %s.", address, counted(len(sections), "partition"), contentsText(end), whose)
+			}
+			return r.say(service, "%s runs on group %d: %s. It belongs to %s.", address, service.Group, contentsText(end), whose)
 		}),
 	}
 	cmd.Flags().StringVar(&address, "address", "", "the new service's address (default: the exported one's)")
@@ -152,15 +172,15 @@ Anyone else's import is their own.`,
 }
 
 // openArchive checks an export, and returns it open at its start. By the second reading, another may have its name.
-func openArchive(path string) (*os.File, archive.Summary, error) {
+func openArchive(path string) (*os.File, []archive.Section, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, archive.Summary{}, fmt.Errorf("%s is no plain file, and an export must be read twice", path)
+		return nil, nil, fmt.Errorf("%s is no plain file, and an export must be read twice", path)
 	}
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, archive.Summary{}, err
+		return nil, nil, err
 	}
-	summary, err := archive.Read(bufio.NewReader(f), func([]byte) error { return nil })
+	sections, err := archive.Index(f)
 	if errors.Is(err, archive.ErrDamaged) {
 		err = fmt.Errorf("%s: %w", path, err)
 	} else if err == nil {
@@ -168,31 +188,32 @@ func openArchive(path string) (*os.File, archive.Summary, error) {
 	}
 	if err != nil {
 		f.Close()
-		return nil, summary, err
+		return nil, nil, err
 	}
-	return f, summary, nil
+	return f, sections, nil
 }
 
-// beginImport creates the service that an archive is to fill.
-func (r *remote) beginImport(ctx context.Context, summary archive.Summary, service *apiv1.NewService) (*apiv1.Service, error) {
-	service.Export = summary.Key(service.Address) // so that a second try finds the service of the first
+// importService creates the service that an archive is to fill, and fills it.
+func (r *remote) importService(ctx context.Context, file *os.File, sections []archive.Section, wanted *apiv1.NewService) (*apiv1.Service, *apiv1.ExportEnd, error) {
+	summary := sections[0].Summary
+	wanted.Export = summary.Key(wanted.Address) // so that a second try finds the service of the first
 	deployed, err := ask(ctx, r, r.api.Deploy, &apiv1.DeployRequest{
 		Module:   &apiv1.Module{Code: summary.Head.Module.GetCode()},
-		Services: []*apiv1.NewService{service},
+		Services: []*apiv1.NewService{wanted},
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return deployed.Services[0], nil
+	progress := r.newGauge("imported", summary.PageBytes)
+	defer progress.close()
+	return deployed.Services[0], summary.End, r.load(ctx, file, summary, deployed.Services[0], progress.add)
 }
 
 // load fills a new service from an archive that has been checked, and opens it.
-func (r *remote) load(ctx context.Context, file io.Reader, summary archive.Summary, service *apiv1.Service) error {
-	progress := r.newGauge("imported", summary.PageBytes)
-	defer progress.close()
+func (r *remote) load(ctx context.Context, file io.Reader, summary archive.Summary, service *apiv1.Service, sent func(bytes int)) error {
 	_, err := archive.Read(bufio.NewReader(file), func(page []byte) error {
 		_, err := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Page: page})
-		progress.add(len(page))
+		sent(len(page))
 		return err
 	})
 	// Pages are refused if an earlier try has finished. The digest then says whether the service is as it left it.
@@ -217,24 +238,25 @@ func (r *remote) open(ctx context.Context, address string, digest uint64, filled
 	return err
 }
 
-// A gauge shows how many bytes have been sent or received.
+// A gauge shows how many bytes have been sent or received, or how many partitions are done.
 type gauge struct {
 	r           *remote
 	verb        string
 	done, total int64 // the total is 0 if it is not known
 	shown       time.Time
+	text        func(int64) string
 }
 
 func (r *remote) newGauge(verb string, total int64) *gauge {
 	r.screen = openScreen(r.errOut)
-	return &gauge{r: r, verb: verb, total: total, shown: time.Now()}
+	return &gauge{r: r, verb: verb, total: total, shown: time.Now(), text: sizeText}
 }
 
 func (g *gauge) add(bytes int) {
 	g.done += int64(bytes)
-	text := g.verb + " " + sizeText(g.done)
+	text := g.verb + " " + g.text(g.done)
 	if g.total > 0 {
-		text += " of " + sizeText(g.total)
+		text += " of " + g.text(g.total)
 	}
 	switch since := time.Since(g.shown); {
 	case g.r.screen == nil && since > linePause:

@@ -59,7 +59,7 @@ func TestAnExportThatFailsAtOnceDoesNotSayThatItsTimeWasUp(t *testing.T) {
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	r := &remote{api: apiv1connect.NewGridClient(server.Client(), server.URL), errOut: io.Discard}
-	_, err := r.export(t.Context(), new(apiv1.ExportRequest), archive.NewWriter(io.Discard))
+	_, err := r.export(t.Context(), new(apiv1.ExportRequest), archive.NewWriter(io.Discard).Write, func(int) {})
 	if text := fmt.Sprint(err); !strings.Contains(text, "catching up") || strings.Contains(text, "no answer within") || strings.Contains(text, "take effect") {
 		t.Errorf("the error is %s", text)
 	}

@@ -41,7 +41,7 @@ func TestAnImportSendsTheFileThatItHasChecked(t *testing.T) {
 		}
 	}
 	export("checked")
-	file, summary, err := openArchive(path)
+	file, sections, err := openArchive(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestAnImportSendsTheFileThatItHasChecked(t *testing.T) {
 	defer server.Close()
 	r := &remote{api: apiv1connect.NewGridClient(server.Client(), server.URL), errOut: io.Discard}
 	r.config.Timeout = time.Minute
-	if err := r.load(t.Context(), file, summary, &apiv1.Service{Address: "s"}); err != nil {
+	if err := r.load(t.Context(), file, sections[0].Summary, &apiv1.Service{Address: "s"}, func(int) {}); err != nil {
 		t.Fatal(err)
 	}
 	if page := <-taken.pages; page != "checked" {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 )
@@ -21,8 +22,8 @@ func logsCommand() *cobra.Command {
 		Long: `Logs prints a service's latest output, its traps with their stacks, the errors of its timers
 and outcomes, and the rejects of its Sends. It needs a token that may upgrade the service.
 
-The lines are kept in the replicas' memory, up to 256 KiB for a service. Where some are
-missing, a line in brackets says so. With --json, each line is an object.`,
+The lines are kept in the replicas' memory, up to 256 KiB for a service or a partition. Where
+some are missing, a line in brackets says so. With --json, each line is an object.`,
 		Example: `  meridian logs visits
   meridian logs visits --follow`,
 		Args:              arguments("ADDRESS"),
@@ -57,6 +58,10 @@ func writeLogLine(w io.Writer, line *apiv1.LogLine) {
 	text := line.Text
 	if line.Kind == apiv1.LogLine_KIND_DROPPED {
 		text = "[" + text + "]"
+	}
+	if line.Instance != "" {
+		line = proto.CloneOf(line)
+		line.Handler = line.Instance + " " + line.Handler
 	}
 	if line.Time != nil {
 		text = fmt.Sprintf("%s %s: %s", line.Time.AsTime().Local().Format(time.DateTime+".000"), line.Handler, text)

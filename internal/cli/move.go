@@ -54,7 +54,8 @@ func moveCommand() *cobra.Command {
 		Use:   "move {ADDRESS... --to G | --from G --busiest N | --plan FILE | --back ORDER}",
 		Short: "Move running services to other groups",
 		Long: `Move gives the grid an order, and follows it to the end. The services keep running while
-they are copied, and their callers see a short delay and nothing else.
+they are copied, and their callers see a short delay and nothing else. An instance of a class
+goes with its whole partition.
 
 The grid drives the moves, so this command may be interrupted: "meridian moves" finds
 them again, and "meridian cancel" stops them. It fails if a move is refused or aborted;
@@ -106,6 +107,7 @@ so that the same move without --stage takes about a second, whatever the service
 				goal := &apiv1.PlanRequest_Busiest{Group: *from.number, Count: busiest, To: to.number}
 				return o.pursue(ctx, r, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Busiest_{Busiest: goal}})
 			}
+			r.notePartitions(ctx, args)
 			var request apiv1.OrderRequest
 			for _, a := range args {
 				request.Moves = append(request.Moves, &apiv1.Placement{Address: a, Group: *to.number})
@@ -147,6 +149,7 @@ and doesn't swap them back. To do that from another machine, give both runs one 
 		Args:              arguments("A", "B"),
 		ValidArgsFunction: completeAddresses,
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			r.notePartitions(ctx, args)
 			return o.give(ctx, r, &apiv1.OrderRequest{Swaps: []*apiv1.Swap{{A: args[0], B: args[1]}}})
 		}),
 	}

@@ -17,26 +17,41 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
 )
 
 func deployCommand() *cobra.Command {
 	var addresses []string
 	var group groupFlag
+	var class string
+	var partitions uint32
 	cmd := &cobra.Command{
-		Use:   "deploy MODULE --address A",
-		Short: "Create a service from a .wasm file or a Go package's folder",
+		Use:   "deploy MODULE {--address A | --class NAME}",
+		Short: "Create a service or a class from a .wasm file or a Go package's folder",
 		Long: `Deploy creates a service, and returns when it can be called.
 
 A Go package is built first, with the go command. An address is for ever: it stays the
-same wherever the service moves, and is not used again after the service is deleted.`,
+same wherever the service moves, and is not used again after the service is deleted.
+
+With --class, every address NAME@KEY is an instance of the module, with its own state. It is
+made by its first write. The instances are kept in a fixed number of partitions, which are
+what moves: see docs/classes.md.`,
 		Example: `  meridian deploy ./examples/counter --address visits
-  meridian deploy bank.wasm --address alice,bob --group 2`,
+  meridian deploy bank.wasm --address alice,bob --group 2
+  meridian deploy ./examples/shop/cart --class cart`,
 		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			isClass := r.cmd.Flags().Changed("class")
+			if r.cmd.Flags().Changed("partitions") && (!isClass || partitions == 0) {
+				return misuse(r.cmd, fmt.Errorf("--partitions needs --class, and is from 1 to %d", grid.MaxPartitions))
+			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err
+			}
+			if isClass {
+				return deployClass(ctx, r, module, &apiv1.NewClass{Partition: &apiv1.NewService{Address: class, Group: group.number}, Partitions: partitions})
 			}
 			request := &apiv1.DeployRequest{Module: module}
 			for _, a := range addresses {
@@ -57,24 +72,31 @@ same wherever the service moves, and is not used again after the service is dele
 	}
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the new service's address; several make several services")
 	group.add(cmd, "group", "the group to run it on (default: the one with the fewest services)")
-	cobra.CheckErr(cmd.MarkFlagRequired("address"))
+	cmd.Flags().StringVar(&class, "class", "", "make a class with this `name`, in place of a service")
+	cmd.Flags().Uint32Var(&partitions, "partitions", grid.DefaultPartitions, "how many the class has, for good")
+	cmd.MarkFlagsOneRequired("address", "class")
+	cmd.MarkFlagsMutuallyExclusive("address", "class")
 	return cmd
 }
 
 func upgradeCommand() *cobra.Command {
 	var addresses []string
-	var migration, again string
+	var class, migration, again string
 	cmd := &cobra.Command{
-		Use:   "upgrade MODULE --address A",
-		Short: "Give a service new code, and keep its state",
+		Use:   "upgrade MODULE {--address A | --class NAME}",
+		Short: "Give a service or a class new code, and keep its state",
 		Long: `Upgrade changes a service's code between two of its handlers. MODULE is a .wasm file,
 a Go package's folder, or the hash of a module that the grid has.
 
 With --migrate, that migration of the new code runs first. If it fails, nothing is changed.
 A service that already has this code, and has run this migration since it got that, doesn't
-run it again. So the command can be repeated after a timeout.`,
+run it again. So the command can be repeated after a timeout.
+
+A class is upgraded partition by partition. If that stops halfway, run the command again.
+Each of its instances runs the migration before its next message.`,
 		Example: `  meridian upgrade ./examples/counter --address visits
-  meridian upgrade ./shop --address shop --migrate to-v2`,
+  meridian upgrade ./shop --address shop --migrate to-v2
+  meridian upgrade ./examples/shop/cart --class cart`,
 		Args: arguments("MODULE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
 			if r.cmd.Flags().Changed("migrate") && migration == "" {
@@ -91,6 +113,9 @@ run it again. So the command can be repeated after a timeout.`,
 				if _, err := ask(ctx, r, r.api.Inspect, new(apiv1.InspectRequest)); mayHaveHappened(err) || connect.CodeOf(err) == connect.CodeUnimplemented {
 					return advise(fmt.Errorf("nothing was changed, since the grid could not be checked: %s", reason(err)), `If the grid's build is older than migrations, run "meridian rollout" first.`)
 				}
+			}
+			if r.cmd.Flags().Changed("class") {
+				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again})
 			}
 			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration, Again: again})
@@ -113,7 +138,9 @@ run it again. So the command can be repeated after a timeout.`,
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the service's address; several are upgraded one by one")
 	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
 	cmd.Flags().StringVar(&again, "again", "", "run the migration once more, and only once for this `label`")
-	cobra.CheckErr(cmd.MarkFlagRequired("address"))
+	cmd.Flags().StringVar(&class, "class", "", "upgrade the class with this `name`")
+	cmd.MarkFlagsOneRequired("address", "class")
+	cmd.MarkFlagsMutuallyExclusive("address", "class")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("address", completeAddresses))
 	return cmd
 }
@@ -143,10 +170,10 @@ func readModule(ctx context.Context, path string) ([]byte, error) {
 func deleteCommand() *cobra.Command {
 	var flagged []string
 	var dead, dataOnly bool
-	var file string
+	var file, class string
 	cmd := &cobra.Command{
-		Use:   "delete ADDRESS...",
-		Short: "End a service and free its state, for good",
+		Use:   "delete {ADDRESS... | --class NAME}",
+		Short: "End a service or a class and free its state, for good",
 		Long: `Delete ends a service. Its state is gone, its calls are rejected, and its address is never used again.
 Every address is tried, even if some fail. A service whose group doesn't answer is deleted too, but
 may take calls until that group hears of it. So the command then fails, unless --dead says that the
@@ -155,10 +182,17 @@ group is gone for good.
 To keep its data, give --export. The service is then deleted only if FILE has all that it has
 ever confirmed. If a call changes it meanwhile, the command fails, and the service goes on.`,
 		Example: `  meridian delete visits --export visits.export
-  meridian delete scratch-1 scratch-2`,
+  meridian delete scratch-1 scratch-2
+  meridian delete --class cart`,
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			switch exports := cmd.Flags().Changed("export"); {
+			case cmd.Flags().Changed("class") && len(args)+len(flagged) > 0:
+				return misuse(cmd, errors.New("give addresses or --class, but not both"))
+			case cmd.Flags().Changed("class") && exports:
+				return misuse(cmd, errors.New("--export takes no class, whose partitions can't all be checked at one moment: stop its callers, export it, and then delete it"))
+			case cmd.Flags().Changed("class") && !dataOnly:
+				return nil
 			case exports && (file == "" || len(args)+len(flagged) > 1):
 				return misuse(cmd, errors.New("--export needs a file, and takes one service"))
 			case dataOnly && !exports:
@@ -167,6 +201,9 @@ ever confirmed. If a call changes it meanwhile, the command fails, and the servi
 			return arguments("ADDRESS...")(cmd, append(args, flagged...))
 		},
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			if r.cmd.Flags().Changed("class") {
+				return deleteClass(ctx, r, class, dead)
+			}
 			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error {
 				if file != "" {
 					return exportAndDelete(ctx, r, &apiv1.ExportRequest{Address: a, DataOnly: dataOnly}, file)
@@ -176,6 +213,7 @@ ever confirmed. If a call changes it meanwhile, the command fails, and the servi
 		}),
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
+	cmd.Flags().StringVar(&class, "class", "", "delete the class with this `name`, and all of its instances")
 	// Gains a deletion that succeeds without its group; that was not measured. Off, since a group that is only out of touch has
 	// not yet heard of the deletion. Turn it on only for a group that is gone for good. See journal/bugs/P8-export-and-delete.md.
 	cmd.Flags().BoolVar(&dead, "dead", false, "the services' group is gone for good: succeed without its confirmation")
@@ -189,6 +227,9 @@ ever confirmed. If a call changes it meanwhile, the command fails, and the servi
 const concurrentDeletes = 64
 
 func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportRequest, file string) error {
+	if _, isPartition := grid.ClassOf(request.Address); isPartition {
+		return errPartitionsExport
+	}
 	end, err := r.exportTo(ctx, request, file)
 	if err != nil {
 		return err
@@ -199,7 +240,7 @@ func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportReques
 		return err
 	}
 	checked.Close()
-	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly, Module: saved.Head.Module.GetHash()}
+	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly, Module: saved[0].Head.Module.GetHash()}
 	err = deleteService(ctx, r, &apiv1.DeleteRequest{Exported: exported}, false)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return advise(errors.New(printable(reason(err))), "The service goes on. Stop its callers, and run this again.")
@@ -207,15 +248,22 @@ func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportReques
 	return err
 }
 
-// deleteService succeeds once the service's group has confirmed the deletion or, if that is dead, the registry has saved it.
 func deleteService(ctx context.Context, r *remote, request *apiv1.DeleteRequest, dead bool) error {
+	deleted, confirmation, err := r.delete(ctx, request, dead)
+	if err != nil {
+		return err
+	}
+	return r.say(deleted, "%s is deleted%s", cmp.Or(request.Address, request.Exported.GetAddress()), confirmation)
+}
+
+// delete succeeds once the service's group has confirmed the deletion or, if that is dead, the registry has saved it.
+func (r *remote) delete(ctx context.Context, request *apiv1.DeleteRequest, dead bool) (_ *apiv1.DeleteResponse, confirmation string, _ error) {
 	address := cmp.Or(request.Address, request.Exported.GetAddress())
 	where := &apiv1.WhereRequest{Address: address}
 	row, err := ask(ctx, r, r.api.Where, where)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
-	confirmation := ""
 	attempt := func(ctx context.Context, request *connect.Request[apiv1.DeleteRequest]) (*connect.Response[apiv1.DeleteResponse], error) {
 		response, err := r.api.Delete(ctx, request)
 		if !mayHaveHappened(err) {
@@ -233,14 +281,14 @@ func deleteService(ctx context.Context, r *remote, request *apiv1.DeleteRequest,
 	deleted, err := ask(ctx, r, attempt, request)
 	switch {
 	case err != nil && confirmation != "":
-		return advise(fmt.Errorf("the deletion is saved%s: the service may take calls until that group hears of it", confirmation),
+		return nil, "", advise(fmt.Errorf("the deletion is saved%s: the service may take calls until that group hears of it", confirmation),
 			`See "meridian status". If the group is gone for good, "meridian retire %d --dead" needs no more than this.`, row.Group)
 	case err != nil:
-		return err
+		return nil, "", err
 	case deleted.Version != 0: // a later attempt has had the confirmation
 		confirmation = ""
 	}
-	return r.say(deleted, "%s is deleted%s", address, confirmation)
+	return deleted, confirmation, nil
 }
 
 // forEachAddress tries every address, so many at once, whatever happens to the others. Its error names those that
@@ -280,7 +328,7 @@ func whereCommand() *cobra.Command {
 	var version uint64
 	cmd := &cobra.Command{
 		Use:   "where ADDRESS",
-		Short: "Print the group that owns a service, as JSON",
+		Short: "Print the group that owns a service or an instance, as JSON",
 		Example: `  meridian where visits
   meridian where visits --at-version 12`,
 		Args:              arguments("ADDRESS"),
@@ -294,13 +342,18 @@ func whereCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			partition := ""
+			if grid.InstanceKey(args[0]) != "" {
+				partition = row.Service.GetAddress()
+			}
 			return printJSON(r.out, struct {
-				Address string `json:"address"`
-				Group   uint32 `json:"group"`
-				Epoch   uint32 `json:"epoch"`
-				Version uint64 `json:"version"`
-				Deleted bool   `json:"deleted,omitempty"`
-			}{args[0], row.Group, row.Epoch, row.Version, row.Service.GetDeleted()})
+				Address   string `json:"address"`
+				Group     uint32 `json:"group"`
+				Epoch     uint32 `json:"epoch"`
+				Version   uint64 `json:"version"`
+				Deleted   bool   `json:"deleted,omitempty"`
+				Partition string `json:"partition,omitempty"`
+			}{args[0], row.Group, row.Epoch, row.Version, row.Service.GetDeleted(), partition})
 		}),
 	}
 	cmd.Flags().Uint64Var(&version, "at-version", 0, "read this version of the registry's table, not the latest")

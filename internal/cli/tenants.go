@@ -206,7 +206,17 @@ func setAudience(audience *apiv1.Audience) func(*cobra.Command, []string) error 
 			audience.Tenants[i] = strings.TrimSpace(name)
 		}
 		return forEachAddress(addresses, 1, func(a string) error {
-			set, err := ask(ctx, r, r.api.SetAudience, &apiv1.SetAudienceRequest{Address: a, Audience: audience})
+			set := new(apiv1.SetAudienceResponse)
+			err := r.orItsPartitions(ctx, a, func() (err error) {
+				set, err = ask(ctx, r, r.api.SetAudience, &apiv1.SetAudienceRequest{Address: a, Audience: audience})
+				return err
+			}, func(partitions []*apiv1.Service) error {
+				set = new(apiv1.SetAudienceResponse)
+				return r.eachPartition(partitions, "changed", func(s *apiv1.Service) error {
+					_, err := ask(ctx, r, r.api.SetAudience, &apiv1.SetAudienceRequest{Address: s.Address, Audience: audience})
+					return err
+				})
+			})
 			if err != nil {
 				return err
 			}

@@ -41,7 +41,10 @@ that is. REFUSED/S counts the calls that were turned away in the last second, by
   backlog   a call to it was refused in its caller's handler
   shed      a call came when it was over its share of memory, and the disks were full
   deadline  a call's deadline had passed when its turn came
-  no room   its own call, deferred reply or timer had no room`,
+  no room   its own call, deferred reply or timer had no room
+
+A class stands for its partitions, and an instance for its own. The busiest instances of the
+partitions that are shown are listed below those. Their figures may be a little low.`,
 		Example: `  meridian top --group 0
   meridian top --by bytes --limit 5 --watch
   meridian top --by refused`,
@@ -78,9 +81,33 @@ func writeTop(w io.Writer, top *apiv1.TopResponse) {
 			waitText(s.Wait.AsDuration()), usageText(s.WaitingMemory), usageText(s.RecordMemory), refusedText(s.Refused))
 	}
 	t.flush()
+	writeInstances(w, top)
 	for _, g := range top.Unreachable {
 		fmt.Fprintf(w, "Group %d doesn't answer, and is left out: see \"meridian status %d\".\n", g, g)
 	}
+}
+
+// shownInstances is how many of the busiest are listed.
+const shownInstances = 10
+
+func writeInstances(w io.Writer, top *apiv1.TopResponse) {
+	var all []*apiv1.InstanceLoad
+	partitions := map[*apiv1.InstanceLoad]*apiv1.ServiceLoad{}
+	for _, s := range top.Services {
+		for _, instance := range s.Instances {
+			all, partitions[instance] = append(all, instance), s
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	slices.SortStableFunc(all, func(a, b *apiv1.InstanceLoad) int { return cmp.Compare(b.Busy, a.Busy) })
+	fmt.Fprintln(w)
+	t := newTable(w, "INSTANCE", "PARTITION", "GROUP", "CPU", "CALLS/S")
+	for _, i := range all[:min(len(all), shownInstances)] {
+		t.row(i.Address, partitions[i].Address, partitions[i].Group, barText(i.Busy, 10)+" "+percentText(i.Busy), countText(i.CallsPerSecond))
+	}
+	t.flush()
 }
 
 func waitText(d time.Duration) string {

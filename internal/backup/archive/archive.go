@@ -69,7 +69,22 @@ func (s Summary) Key(address string) string {
 }
 
 // Read checks an archive from end to end, and gives each page to visit on the way.
-func Read(r io.Reader, visit func(page []byte) error) (s Summary, err error) {
+func Read(r io.Reader, visit func(page []byte) error) (Summary, error) {
+	s, err := readOne(r, visit)
+	if err != nil {
+		return s, err
+	}
+	return s, expectEnd(r)
+}
+
+func expectEnd(r io.Reader) error {
+	if n, _ := io.ReadFull(r, make([]byte, 1)); n > 0 {
+		return fmt.Errorf("%w: it goes on after its end", ErrDamaged)
+	}
+	return nil
+}
+
+func readOne(r io.Reader, visit func(page []byte) error) (s Summary, err error) {
 	first := make([]byte, len(magic))
 	if err := readFull(r, first); err != nil {
 		return s, err
@@ -94,9 +109,6 @@ func Read(r io.Reader, visit func(page []byte) error) (s Summary, err error) {
 				return s, err
 			}
 		}
-	}
-	if n, _ := io.ReadFull(r, first); n > 0 {
-		return s, fmt.Errorf("%w: it goes on after its end", ErrDamaged)
 	}
 	return s, nil
 }

@@ -28,6 +28,9 @@ const pageTimeout = 30 * time.Second
 // Export reads one image of a service from the leader of its group, and vouches for it only at the end.
 func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequest], out *connect.ServerStream[apiv1.ExportResponse]) error {
 	address := r.Msg.Address
+	if isInstance(address) {
+		return invalid("%.*q is an instance: export its whole class", grid.MaxInstanceBytes, address)
+	}
 	source, page, err := s.beginExport(ctx, address)
 	if err != nil {
 		return err
@@ -47,7 +50,7 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 		return err
 	}
 	s.note(ctx, "export", address)
-	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant}}}); err != nil {
+	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant, Class: source.class}}}); err != nil {
 		return err
 	}
 	var sum store.Sum
@@ -93,6 +96,7 @@ type exportSource struct {
 	reader  uint64
 	owner   string
 	tenant  string
+	class   *apiv1.Class
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
@@ -110,7 +114,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
 				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
 			})
-			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant}
+			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant, where.Service.Class}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
@@ -166,6 +170,8 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 	switch {
 	case in.Address == "" || len(in.Address) > grid.MaxAddressBytes:
 		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
+	case isInstance(in.Address):
+		return nil, invalid("%q is an instance: import into its class's partitions", in.Address)
 	case in.Revival && !Caller(ctx).Role.Allows(token.Operate):
 		return nil, errorf(connect.CodePermissionDenied, "only an operator may revive a service")
 	case len(in.Page) > maxImportPageBytes:

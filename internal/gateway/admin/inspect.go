@@ -16,8 +16,8 @@ import (
 
 // locate returns a service's owners from an epoch on. The registry refuses a caller who may not change the service.
 func (s *Server) locate(ctx context.Context, address string, from uint32) (*request.Owners, error) {
-	if len(address) > grid.MaxAddressBytes {
-		return nil, invalid("an address has at most %d bytes", grid.MaxAddressBytes)
+	if len(address) > grid.MaxInstanceBytes || len(address) > grid.MaxAddressBytes && !isInstance(address) {
+		return nil, invalid("an address has at most %d bytes, and so has an instance's key", grid.MaxAddressBytes)
 	}
 	caller, owners := Caller(ctx), new(request.Owners)
 	q := &request.OwnersQuery{Address: address, FromEpoch: from, Subject: caller.Subject, Tenant: caller.Tenant, Operator: caller.Role.Allows(token.Operate)}

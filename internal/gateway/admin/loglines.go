@@ -15,6 +15,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/sandbox/wasm"
 	"meridian/internal/statemachine/registry/request"
@@ -28,9 +29,10 @@ const (
 
 // logLines turns one group's records into plain text.
 type logLines struct {
-	group uint32
-	all   []*apiv1.LogLine
-	names map[string][]string // by module
+	address string // that was asked for
+	group   uint32
+	all     []*apiv1.LogLine
+	names   map[string][]string // by module
 }
 
 func (l *logLines) missing(format string, args ...any) {
@@ -47,6 +49,12 @@ func (l *logLines) addRecord(encoded []byte, namesOf func(module []byte) []strin
 		l.missing("a record can't be read")
 		return
 	}
+	instance := ""
+	if key := grid.InstanceKey(l.address); key != "" && key != r.Key {
+		return
+	} else if key == "" && r.Key != "" {
+		instance = plainText(grid.InstanceAddress(l.address, r.Key))
+	}
 	if len(l.all) > maxLogLines {
 		newer := l.all[len(l.all)-maxLogLines/2:]
 		l.all = nil
@@ -55,7 +63,7 @@ func (l *logLines) addRecord(encoded []byte, namesOf func(module []byte) []strin
 	}
 	at, handler := timestamppb.New(time.Unix(0, r.Time)), plainText(handlerKinds[sandbox.Kind(r.Kind)]+" "+string(r.Method))
 	add := func(kind apiv1.LogLine_Kind, text string) {
-		l.all = append(l.all, &apiv1.LogLine{Kind: kind, Time: at, Handler: handler, Text: plainText(text), Group: l.group})
+		l.all = append(l.all, &apiv1.LogLine{Kind: kind, Time: at, Handler: handler, Text: plainText(text), Group: l.group, Instance: instance})
 	}
 	if r.Callee != "" {
 		handler = plainText("send to " + r.Callee)

@@ -25,7 +25,7 @@ func (s *Server) Logs(ctx context.Context, r *connect.Request[apiv1.LogsRequest]
 		return nil, err
 	}
 	group, former := grid.GroupID(owners.Groups[0]), len(owners.Groups) > 1
-	lines := logLines{group: uint32(group), names: map[string][]string{}}
+	lines := logLines{address: r.Msg.Address, group: uint32(group), names: map[string][]string{}}
 	switch q.Service = owners.Service; {
 	case owners.FirstEpoch < q.Epoch: // the registry's answer is a little old
 		return connect.NewResponse(&apiv1.LogsResponse{Next: r.Msg.After}), nil

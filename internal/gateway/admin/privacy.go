@@ -68,6 +68,9 @@ func (c censor) hides(address string) bool {
 	case *c.tenant != "":
 		return true
 	}
+	if class, _, isInstance := grid.CutInstance([]byte(address)); isInstance {
+		address = grid.PartitionAddress(string(class), 0)
+	}
 	if _, known := c.hidden[address]; !known {
 		row, err := await(c.ctx, func(done func(*control.Row, error)) { c.router.Resolve(address, glanceTimeout, done) })
 		c.hidden[address] = row.GetAccess().GetTenant() != "" || err != nil && !errors.Is(err, router.ErrUnknownAddress)
@@ -78,7 +81,7 @@ func (c censor) hides(address string) bool {
 var (
 	// A line of the status that is about one service names that first.
 	lineSubject   = regexp.MustCompile(`^(?:group \d+: )?(?:move \d+ of )?(\S*)`)
-	tenantAddress = regexp.MustCompile(`[\w.-]+:[\w.:-]+`)
+	tenantAddress = regexp.MustCompile(`[\w.-]+:[\w.:-]+(?:#\d+|@)?`)
 )
 
 // lines leaves a tenant only those about its own services: any word in the others might be an address that has no tenant.

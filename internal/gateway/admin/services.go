@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -27,7 +28,7 @@ func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereReques
 // Deploy creates services.
 func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequest]) (*connect.Response[apiv1.DeployResponse], error) {
 	s.awaitFounding(ctx)
-	if len(r.Msg.Services) == 0 && len(r.Msg.Module.GetCode()) > 0 {
+	if len(r.Msg.Services) == 0 && r.Msg.Class == nil && len(r.Msg.Module.GetCode()) > 0 {
 		hash, err := s.storeModule(ctx, r.Msg.Module, r.Msg.Revival)
 		return respond(&apiv1.DeployResponse{Module: hash}, err)
 	}
@@ -35,7 +36,11 @@ func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequ
 	return respond(response, s.withModule(ctx, r.Msg.Module, r.Msg.Key, false, func(hash []byte) error {
 		r.Msg.Module = &apiv1.Module{Hash: hash}
 		c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
-		if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
+		if r.Msg.Class != nil {
+			c.ClassSecret = make([]byte, grid.ClassSecretBytes)
+			rand.Read(c.ClassSecret)
+		}
+		if r.Msg.Class != nil || slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
 			c.Down, c.Avoid = s.unfitGroups(ctx)
 		}
 		return s.submit(ctx, c, response, deployTimeout)

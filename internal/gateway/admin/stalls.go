@@ -33,6 +33,15 @@ const (
 
 // Explain says where the time of a client's call went.
 func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRequest]) (*connect.Response[apiv1.Explanation], error) {
+	named := []*string{&r.Msg.Address}
+	for _, chain := range r.Msg.Onward {
+		for i := range chain.Addresses {
+			named = append(named, &chain.Addresses[i])
+		}
+	}
+	if err := s.placeInstances(ctx, named[:min(len(named), 2*maxOnwardCalls)]...); err != nil {
+		return nil, err
+	}
 	addresses, wait := []string{r.Msg.Address}, r.Msg.Wait.AsDuration()
 	for _, chain := range r.Msg.Onward {
 		if len(chain.Addresses) > maxChainCalls {
@@ -82,6 +91,9 @@ func (s *Server) SlowCalls(ctx context.Context, r *connect.Request[apiv1.SlowCal
 	}
 	defer done()
 	x := &explainer{Server: s, ctx: ctx}
+	if err := s.placeInstances(ctx, &r.Msg.Address); err != nil {
+		return nil, err
+	}
 	address, limit := r.Msg.Address, int(min(cmp.Or(r.Msg.Limit, defaultSlowCalls), maxSlowCalls))
 	to := s.cfg.Timeline.Now()
 	from := to.Add(-cmp.Or(r.Msg.GetLast().AsDuration(), time.Minute))

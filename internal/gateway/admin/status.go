@@ -37,7 +37,11 @@ func (s *Server) loadsOf(ctx context.Context, addresses []string) (map[uint32]*c
 	if len(addresses) == 0 {
 		return nil, nil
 	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // each is answered on a lane that applies a log
+	classes, err := s.findClasses(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	addresses = classes.expand(addresses) // each is answered on a lane that applies a log
 	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}}
 	report, err := s.ask(ctx, grid.Registry, q, queryTimeout)
 	if err != nil {

@@ -21,7 +21,7 @@ const defaultTop = 20
 
 // Top lists the services that are busiest, that hold most, or that are refused most.
 func (s *Server) Top(ctx context.Context, r *connect.Request[apiv1.TopRequest]) (*connect.Response[apiv1.TopResponse], error) {
-	limit := cmp.Or(r.Msg.Limit, uint32(len(r.Msg.Addresses)), defaultTop)
+	limit := cmp.Or(r.Msg.Limit, max(uint32(len(r.Msg.Addresses)), defaultTop))
 	loads, err := s.topLoads(ctx, r.Msg, limit)
 	if err != nil {
 		return nil, err
@@ -44,6 +44,7 @@ func (s *Server) Top(ctx context.Context, r *connect.Request[apiv1.TopRequest]) 
 				WaitingMemory: &apiv1.Usage{Held: l.WaitingBytes, Limit: load.WaitingMemory.GetShare()},
 				RecordMemory:  &apiv1.Usage{Held: l.RecordBytes, Limit: load.RecordMemory.GetShare()},
 				Wait:          durationpb.New(max(time.Duration(l.WaitNanos), b.Wait)), HeldAtGateway: int64(b.Held), Refused: refused[l.Address],
+				Instances: l.Instances,
 			})
 		}
 	}

@@ -16,6 +16,9 @@ import (
 // Waits reads this gateway's own history.
 func (s *Server) Waits(ctx context.Context, r *connect.Request[apiv1.WaitsRequest]) (*connect.Response[apiv1.WaitsResponse], error) {
 	last := cmp.Or(r.Msg.Last.AsDuration(), time.Minute)
+	if err := s.placeInstances(ctx, &r.Msg.Address); err != nil {
+		return nil, err
+	}
 	if s.censor(ctx).hides(r.Msg.Address) {
 		r.Msg.Address = "" // which no service has
 	}

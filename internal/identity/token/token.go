@@ -112,9 +112,10 @@ func (c *Claims) Session(name []byte) grid.SessionID {
 // Caller returns what the bearer's calls say of it.
 func (c *Claims) Caller() grid.Caller { return grid.NewCaller(c.Tenant, c.Subject, c.Role == Operate) }
 
-// CheckService returns an error if the token is for one service, and that has another address.
+// CheckService returns an error if the token is for one service, class or instance, and the address is not that or one of its instances.
 func (c *Claims) CheckService(address []byte) error {
-	if c.Service != "" && c.Service != string(address) {
+	class, _, _ := grid.CutInstance(address)
+	if c.Service != "" && c.Service != string(address) && c.Service != string(class) {
 		return fmt.Errorf("this token may call only %q", c.Service)
 	}
 	return nil
@@ -134,7 +135,7 @@ func (c *Claims) check() error {
 		return errors.New("a tenant's token can't have the role operate: deploy may do all that a tenant can")
 	case c.Tenant != "" && grid.CheckTenant(c.Tenant) != nil:
 		return grid.CheckTenant(c.Tenant)
-	case c.Service != "" && (c.Role != Call || len(c.Service) > grid.MaxAddressBytes):
+	case c.Service != "" && (c.Role != Call || len(c.Service) > grid.MaxAddressBytes && (grid.InstanceKey(c.Service) == "" || len(c.Service) > grid.MaxInstanceBytes)):
 		return fmt.Errorf("a token for one service has the role call, and an address of at most %d bytes", grid.MaxAddressBytes)
 	}
 	_, err := ParseRole(string(c.Role))

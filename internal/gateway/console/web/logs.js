@@ -26,8 +26,8 @@ export async function fetchLog(log) {
 
 const styles = { KIND_ERROR: "div.bad", KIND_SEND: "div.warn", KIND_DROPPED: "div.quiet" };
 
-const line = ({ kind, time, handler, text = "" }) => h(styles[kind] ?? "div", {},
-  time && h("span.quiet", {}, `${new Date(time).toLocaleTimeString()} ${handler}: `),
+const line = ({ kind, time, handler, instance, text = "" }) => h(styles[kind] ?? "div", {},
+  time && h("span.quiet", {}, `${new Date(time).toLocaleTimeString()} ${instance ? `${instance} ` : ""}${handler}: `),
   kind === "KIND_DROPPED" ? `[${text}]` : text);
 
 export function showLog({ log }) {

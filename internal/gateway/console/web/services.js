@@ -18,7 +18,7 @@ export async function fetchServices({ group, search, measure }, held) {
     const { services: others = [] } = fallen.length > 0 ? await ask("Top", { addresses: fallen, limit: rows }) : {};
     return { services: services.slice(0, rows), others: [...services.slice(rows), ...others], cut: services.length > rows, held, unreachable };
   }
-  const found = await ask("ListServices", { search, limit: rows });
+  const found = await ask("ListServices", search.includes("@") ? { addresses: [search] } : { search, limit: rows }); // an instance finds its partition
   const services = found.services ?? [];
   if (services.length === 0) return { services, total: 0 };
   const top = await ask("Top", { addresses: services.map((s) => s.address), limit: rows });
@@ -94,10 +94,14 @@ function whyNone(group, search) {
 const row = (s, most, chosen) => h("tr", { ...session.operates && !s.gone && does("choose", s.address), "aria-selected": `${chosen}` },
   h("td.tick", {}, session.operates && !s.gone && h("input", { type: "checkbox", checked: chosen, "aria-label": s.address })),
   h("td.address", { title: s.address }, s.address, s.pinned && h("span.tag", {}, "pinned"), s.move && h("span.tag", {}, "moving"),
-    s.stagedMove && h("span.tag", {}, "staged")),
+    s.stagedMove && h("span.tag", {}, "staged"), s.instances && hottest(s.instances)),
   h("td.n", {}, s.gone ? "–" : num(s.group)),
   s.unknown ? h("td.n.quiet", { colspan: 7 }, "no figures") : load(s, most),
   session.deploys && h("td", {}, !s.gone && h("button.plain", { ...does("log", s.address), "aria-label": `Log of ${s.address}` }, "log")));
+
+// hottest names a partition's busiest instance, and on hovering the next.
+const hottest = (instances) => h("span.quiet", { title: instances.map((i) => `${i.address}: ${percent(i.busy)}, ${count(i.callsPerSecond)} calls/s`).join("\n") },
+  ` ${instances[0].address} ${percent(instances[0].busy)}`);
 
 const load = (s, most) => [
   h("td.n.load", {}, meter(num(s.busy) / most, "accent"), h("span", {}, percent(s.busy))),

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/backup/archive"
+	"meridian/internal/protocol/grid"
+)
+
+// exportClass saves one partition after another, each as of a moment of its own. One that has been deleted is saved as empty.
+func exportClass(ctx context.Context, r *remote, request *apiv1.ExportRequest, partitions []*apiv1.Service, path string) error {
+	total := new(apiv1.ExportEnd)
+	err := writeWhole(path, func(w io.Writer) error {
+		progress := r.countPartitions("exported", partitions)
+		defer progress.close()
+		file := &classFile{w: w, class: request.Address}
+		for _, s := range partitions {
+			end, err := r.exportWhenAllowed(ctx, &apiv1.ExportRequest{Address: s.Address, DataOnly: request.DataOnly}, file.write, func(int) {})
+			if err != nil {
+				return err
+			}
+			addEnd(total, end)
+			progress.add(1)
+		}
+		if missing := int(file.head.Class.Partitions) - len(partitions); missing > 0 {
+			r.note("%d of its partitions have been deleted, and are saved as empty.", missing)
+		}
+		return file.skipTo("")
+	})
+	if err != nil {
+		return err
+	}
+	return r.say(total, "The class %s is saved in %s: %s", request.Address, path, contentsText(total))
+}
+
+func addEnd(total, end *apiv1.ExportEnd) {
+	total.Digest, total.Keys, total.Bytes = total.Digest+end.Digest, total.Keys+end.Keys, total.Bytes+end.Bytes
+	if before, more := total.LeftOut, end.LeftOut; more != nil {
+		total.LeftOut = &apiv1.Unfinished{Timers: before.GetTimers() + more.Timers, Calls: before.GetCalls() + more.Calls, Replies: before.GetReplies() + more.Replies}
+	}
+}
+
+// A classFile takes the parts of the partitions' exports, in order.
+type classFile struct {
+	w       io.Writer
+	class   string
+	head    *apiv1.ExportHead // the first that has come
+	begun   int               // archives
+	archive *archive.Writer   // the latest
+}
+
+func (f *classFile) write(part *apiv1.ExportResponse) error {
+	head := part.GetHead()
+	if head == nil {
+		return f.archive.Write(part)
+	}
+	if f.head == nil {
+		f.head = head
+	} else if !bytes.Equal(head.Module.GetHash(), f.head.Module.GetHash()) {
+		return advise(fmt.Errorf("%s and %s run different modules", f.head.Address, head.Address), `Finish "meridian upgrade --class", and export again.`)
+	}
+	if err := f.skipTo(head.Address); err != nil {
+		return err
+	}
+	return f.begin()
+}
+
+// skipTo writes empty archives for the partitions before one.
+func (f *classFile) skipTo(address string) error {
+	for f.begun < int(f.head.Class.Partitions) && grid.PartitionAddress(f.class, f.begun) != address {
+		if err := f.begin(); err != nil {
+			return err
+		}
+		if err := f.archive.Write(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: new(apiv1.ExportEnd)}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *classFile) begin() error {
+	head := proto.CloneOf(f.head)
+	if head.Address = grid.PartitionAddress(f.class, f.begun); f.begun > 0 {
+		head.Module.Code = nil
+	}
+	f.begun, f.archive = f.begun+1, archive.NewWriter(f.w)
+	return f.archive.Write(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: head}})
+}
+
+// importClass creates all partitions, or finds those of an earlier try, and fills them. It returns the first, and what all hold.
+func (r *remote) importClass(ctx context.Context, file *os.File, sections []archive.Section, wanted *apiv1.NewService) (*apiv1.Service, *apiv1.ExportEnd, error) {
+	head, total := sections[0].Head, new(apiv1.ExportEnd)
+	wanted.Export = archive.ClassKey(sections, wanted.Address)
+	deployed, err := r.deployClass(ctx, &apiv1.Module{Code: head.Module.GetCode()}, &apiv1.NewClass{Partition: wanted, Partitions: head.Class.Partitions, Secret: head.Class.Secret})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, s := range sections {
+		addEnd(total, s.End)
+	}
+	return deployed.Services[0], total, r.eachPartition(deployed.Services, "imported", func(s *apiv1.Service) error {
+		section := sections[slices.Index(deployed.Services, s)]
+		return r.load(ctx, io.NewSectionReader(file, section.Offset, section.Size), section.Summary, s, func(int) {})
+	})
+}

@@ -1,0 +1,45 @@
+# Classes
+
+## The problem
+
+A move helps only a program that is split into many services, and each needed a deploy: 485 a second, 4 to 6 KiB on every replica, and one of 1,048,576 addresses for good.
+A model that built a shop as a new user would found that a million empty carts took 22 GiB.
+
+## The choice
+
+An instance is a range of keys in a partition, and a partition is an ordinary service. Restate does the same. The aim was that sessions, streams, moves, backups and quotas need not know of instances.
+
+**The data.** `host/instances` is a program that wraps the module's. The executor doesn't know of it, so a plain service pays a few branches. All that it stores is among the partition's own keys,
+and so exports, imports, revivals and digests work as they are.
+
+Each instance has a small head, which every message reads. A design with no head was worked out first, and dropped on paper. It could not count an instance's bytes, erase a large one atomically, or say which migrations it has run.
+Counting bytes also means that a partition's writes are not [queued](queued-writes.md).
+
+**`Destroy`** raises an incarnation that is part of the prefix, and old keys go in pages, by a timer. Deleting all at once would hold the group for as long as 8 GiB takes. Making the instance's calls wait
+would hold its neighbours. It takes effect at once, and not at the handler's end, so that reads still see the handler's own writes.
+
+**Calls between services** are numbered and ordered between partitions. That is stronger than the promise, and needs no record for a pair of instances. Its price is that one instance's calls wait
+behind its neighbour's, if both go to the same partition.
+
+**Clients' sessions** were the hard part. Clients number their calls for each address, and a session's record stays in memory for 10 minutes.
+
+| option | why not, or why |
+|---|---|
+| a session for each instance | 128 B for 10 minutes: a group's pool would allow about 800 new instances a second. It remains for hand-made identities |
+| sessions on the disk | a read, two writes and two deletions more for most calls, and a second copy of their expiry |
+| give clients the hash's secret | anyone with a token could aim keys at one partition |
+| let a call skip the numbers that it acknowledges | unsafe. A client acknowledges past a hole, and counts on nothing behind a hole running |
+| **leases**: the high bits of a number | a skip is explicit, and the record's count still only rises, so the argument for exactly once is unchanged |
+
+With leases alone, the records would number a client's open calls times the partitions. Clients already ask for an era before a first call, so that answer now names the partition, and they keep their spare sessions by it.
+Nothing depends on that being right. The question costs a call to an idle instance one more round trip to its gateway.
+
+**Turns.** A gateway holds most of a backlog, and there calls are sent by fair queueing. A partition's own queues stay in order of arrival, and a long one is sorted into turns about every 50 ms.
+A queue for each instance would have changed the checkpoint, the freeze, and the turning back of calls.
+
+**Migrations** are a list in the partition, and an instance runs those that it has missed in the transaction of its next message. Running all of them in the background would make an upgrade take as long as a pass over the class.
+With a list, a misspelt name would have broken every instance, so the upgrade runs it for one. And going back to the old module would have broken all that were asleep, so that takes the last migration back.
+
+## Figures
+
+To be measured.
