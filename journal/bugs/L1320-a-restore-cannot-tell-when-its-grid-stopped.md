@@ -70,6 +70,6 @@ The minute itself stays. It is no guess, but the most that a stamp may be ahead.
 A lost call whose stamp is before a restore is still told plain `expired`, and any other `stale_era`. That choice goes by the clocks, but both answers are true.
 
 **What is left.** A wrong word. `restore` catches only a backup from the future. A grid that an earlier release restored or revived goes on trusting its clocks.
-The stand-in for a *deleted* service of a dead group still goes by its heir's clock. It runs nothing, but with slow clocks it could reject the resend of a call that had run. That is by reading.
+The stand-in for a *deleted* service of a dead group had the same hole: [L2200](L2200-a-stand-in-went-by-its-heirs-clock.md).
 
 **The tests.** In `sim`: `TestALostCallExpiresThoughAllNewClocksAreSlow`, which was expected to fail, and those of `vouching_test.go`. On real processes: `trust_clocks_test.go`.

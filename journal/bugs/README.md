@@ -523,6 +523,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L824](L824-revive-took-a-backup-of-another-history.md): `revive` took a backup that a restore had left behind.
 - [L2170](L2170-a-second-restore-hid-a-left-backup.md): a second restore hid that a backup had been left behind.
 - [L2130](L2130-a-restore-by-a3ed2929-left-no-branch.md): `revive` took a backup that a restore by a3ed2929 had left behind.
+- [L2200](L2200-a-stand-in-went-by-its-heirs-clock.md): with slow clocks, a lost service's stand-in rejected the resend of a call that had run.
 - [L827](L827-a-lost-call-was-told-bad-stamp.md): after a restore, a lost call's resend was told `bad_stamp`.
 - [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.
 - [L829](L829-the-manuals-restore-did-not-wait.md): the manual's restore let a lost call run again.

@@ -166,7 +166,7 @@ func (t *tracker) expired(c *call, a *grid.Answer) {
 		t.refuse(c, outcome.Unavailable) // until those are answered too
 	case c.eras == ClientsEra:
 		t.answered(c, outcome.StaleEra, a)
-	case a.Era <= c.era:
+	case a.Era.Series() == c.era.Series() && a.Era <= c.era:
 		t.retryLater(c, outcome.Unavailable)
 	default:
 		t.acknowledged(c)

@@ -7,7 +7,6 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -47,10 +46,9 @@ func TestAClosedServiceGivesTheOutcomesOfEarlierCallsAndRunsNoNewOne(t *testing.
 	s.space = own
 	delete(g.host.heldCopies, 7)
 
-	before := s.Forgotten
-	s.Forgotten = sessions.StampsUpTo(stamp) // as if it had just been revived
+	s.standIn = true // as if it had lost its records
 	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")
-	s.Forgotten = before
+	s.standIn = false
 
 	g.passSeconds(20 * time.Minute) // the session is forgotten (L1102)
 	g.expect(fates()[0], "FATE_RAN")

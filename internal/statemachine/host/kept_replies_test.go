@@ -174,7 +174,7 @@ func TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected(t *testing.T) {
 	resend := grid.ClientCall{To: far, Epoch: 2, Number: 1, FirstSent: first, Method: []byte("transfer")}
 	g.host.Deliver(resend.Append(nil))
 	g.wait(time.Millisecond)
-	g.expect(g.told(), "1 expired")
+	g.expect(g.answers[0].Status == grid.Expired, "true")
 }
 
 // An export has a service's data, and so any tickets that it has stored. It doesn't have the count of its tickets.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/router"
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
@@ -133,8 +134,10 @@ func TestCallsToTheDeletedServicesOfADeadGroupEnd(t *testing.T) {
 		s.pass(time.Second)
 		g := s.retireDead()
 		s.outcomeOf(s.ask(caller, relay(lost, 2)))
-		s.pass(grid.MaxStampLead) // until then, a call with such a stamp might have run on the dead group
-		s.expect(s.outcomeOf(s.ask(lost, testservice.Task{})).status == grid.Rejected, "a client's call was not rejected")
+		client := s.newSession(lost)
+		client.eras, lost.era = router.ClientsEra, s.askForEra(lost) // a call with no era might have run on the dead group
+		o := s.outcomeOf(s.perform(client, testservice.Task{}))
+		s.expect(o.status == grid.Rejected, "a client's call was not rejected, and has the status %d", o.status)
 		s.comeBackAndGo(g)
 		s.readDiaries()
 		before, after := s.heard(caller, grid.Lost, "retired"), s.heard(caller, grid.Rejected, "deleted")

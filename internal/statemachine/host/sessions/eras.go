@@ -36,10 +36,9 @@ func (t *Table) EraAt(clock grid.Time) grid.Era {
 }
 
 // recent reports whether an era has begun, and the service has forgotten no session that has had a call run since.
-// A stand-in has lost the records of its sessions, so it takes no era for recent.
 func (t *Table) recent(era grid.Era) bool {
 	begun := era.Series() == t.series() && era.Count() != 0 && era <= t.Era()
-	return begun && !t.service.StandIn() && t.service.Clock().Sub(grid.Time(era.Count()-1)*eraLength) < t.ttl.SessionTTL.Get()
+	return begun && t.service.Clock().Sub(grid.Time(era.Count()-1)*eraLength) < t.ttl.SessionTTL.Get()
 }
 
 // ExpiredCalls covers the calls that have expired for their age, and whose eras are still recent. Those from before the wall

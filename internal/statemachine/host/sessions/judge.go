@@ -31,7 +31,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		return Answer, o
 	}
 	past, lost := t.tooOld(c), t.mayBeLost(c)
-	if c.Era > t.Era() && !t.service.StandIn() && !past && !lost {
+	if c.Era > t.Era() && !past && !lost {
 		return RefuseForEra, Outcome{Status: grid.BadStamp, Body: []byte("the service has not issued the call's era: use 0, or one that it has given")}
 	}
 	if recorded := c.Number <= s.Ran && c.FirstSent <= s.newestStamp; !recorded && past {
@@ -53,7 +53,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	case lost:
 		return t.refuseLost(c)
 	case t.mayBeForgotten(c):
-		if c.FirstSent > 0 && !t.service.StandIn() && !t.outOfStep(c.FirstSent) {
+		if c.FirstSent > 0 && !t.outOfStep(c.FirstSent) {
 			return RefuseForEra, Outcome{Status: grid.Expired}
 		}
 		t.env.Note("expired resend")
@@ -94,7 +94,7 @@ func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
 
 // MayHaveForgotten is forgot for a call with a stamp, and allows for a revival. It charges nothing.
 func (t *Table) MayHaveForgotten(id ID, stamp grid.Time) bool {
-	return stamp > 0 && (t.sentBeforeRevival(stamp) || t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
+	return stamp > 0 && (t.sentBeforeLoss(stamp) || t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
 }
 
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {

@@ -2,15 +2,26 @@ package sessions
 
 import "meridian/internal/protocol/grid"
 
-// A service that has gone back to a backup has no record of the calls that it ran after that: see machine/losses.go.
+// A service that has gone back to a backup has no record of the calls that it ran after that: see machine/losses.go. Nor has the
+// stand-in for a deleted service that was lost with its group. Nobody vouches for that one's time, so it always needs one of its own eras.
 
 const (
 	reasonUnvouched = "the service has come from a backup, and runs no call that lacks one of its eras " +
 		"until an operator has vouched for the clocks with `meridian trust-clocks`"
-	reasonLost = "the service has come from a backup, and can't tell this call from those that it ran after that backup"
+	reasonLost    = "the service has come from a backup, and can't tell this call from those that it ran after that backup"
+	reasonStandIn = "the service is deleted, and its records were lost with its group. It can tell that a call has not run only by one of its eras"
 )
 
-func (t *Table) series() grid.EraSeries { return t.env.EraSeries(t.service.ID()) }
+// standInRevivals sets a stand-in's series apart from any that the lost service can have had.
+const standInRevivals = 1 << 18
+
+func (t *Table) series() grid.EraSeries {
+	series := t.env.EraSeries(t.service.ID())
+	if t.service.StandIn() {
+		return series.Plus(standInRevivals)
+	}
+	return series
+}
 
 // mayBeLost reports whether a call may have run before the service's latest loss.
 func (t *Table) mayBeLost(c *grid.ClientCall) bool {
@@ -21,7 +32,7 @@ func (t *Table) mayBeLost(c *grid.ClientCall) bool {
 		return own != 0 && c.Era.Series() != own
 	}
 	loss := t.env.LossOf(t.service.ID())
-	return loss != nil && (loss.Unvouched || c.FirstSent <= t.lastLostStamp(grid.Time(loss.At)))
+	return t.service.StandIn() || loss != nil && (loss.Unvouched || c.FirstSent <= t.lastLostStamp(grid.Time(loss.At)))
 }
 
 func (t *Table) lastLostStamp(lossAt grid.Time) grid.Time {
@@ -39,6 +50,9 @@ func (t *Table) refuseLost(c *grid.ClientCall) (Action, Outcome) {
 			reason = reasonUnvouched
 		}
 	}
+	if t.service.StandIn() {
+		reason = reasonStandIn
+	}
 	// A call from before a revival may just have waited for it. A restore that lies in the future was dated by a wrong clock.
 	at := grid.Time(loss.GetAt())
 	sentToOldGrid := loss.GetNumber() == 0 && c.FirstSent <= at && at <= t.env.Wall()
@@ -48,8 +62,8 @@ func (t *Table) refuseLost(c *grid.ClientCall) (Action, Outcome) {
 	return RefuseForEra, Outcome{Status: grid.Expired, Body: []byte(reason)}
 }
 
-// sentBeforeRevival goes by the clocks, vouched for or not. It is for questions that don't say a call's era, and lets no call run.
-func (t *Table) sentBeforeRevival(stamp grid.Time) bool {
+// sentBeforeLoss goes by the clocks for a revival, vouched for or not. It is for questions that don't say a call's era, and lets no call run.
+func (t *Table) sentBeforeLoss(stamp grid.Time) bool {
 	loss := t.env.LossOf(t.service.ID())
-	return loss.GetNumber() > 0 && stamp <= t.lastLostStamp(grid.Time(loss.At))
+	return t.service.StandIn() || loss.GetNumber() > 0 && stamp <= t.lastLostStamp(grid.Time(loss.At))
 }

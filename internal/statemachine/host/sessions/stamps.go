@@ -15,9 +15,6 @@ type Stamps []span
 
 type span struct{ first, last grid.Time }
 
-// StampsUpTo returns all up to one.
-func StampsUpTo(last grid.Time) Stamps { return Stamps{{0, last}} }
-
 // from returns the place of the first span that doesn't end before a stamp.
 func (set Stamps) from(stamp grid.Time) int {
 	return sort.Search(len(set), func(i int) bool { return set[i].last >= stamp })
