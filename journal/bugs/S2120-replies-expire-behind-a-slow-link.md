@@ -14,6 +14,8 @@ A client that kept 600 replies of 1 MB in flight at 3 MB/s had 4 calls expire in
 - No large outcome waits in a gateway for over 75 s ([`gateway/unsent.go`](../../internal/gateway/unsent.go)). Its client is told `timeout`, and resends the call, as it did for a dropped one.
 - A resend in the second half of an outcome's time gives its session's outcomes all of their time anew (`keepLonger`, in [`sessions/outcomes.go`](../../internal/statemachine/host/sessions/outcomes.go)).
 
+On real processes, a Go client asked eight services for 700 replies of 1 MB at once, through a proxy of 1 MB/s. With 4810e2f4, 74 of them expired. With the fix all came, in 747 s. That is one run of each.
+
 **Options.** Holding calls back before they run can't work, since nobody knows the size of a reply until then. Keeping all outcomes longer would let clients that have left fill their services.
 Renewing at every resend would let a client that never acknowledges keep all its outcomes by the odd resend. Writing a new time into the outcome's record would write its megabyte again.
 

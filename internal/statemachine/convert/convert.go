@@ -163,6 +163,6 @@ func convertRegistry(b, saved []byte) (converted []byte, digest uint64, err erro
 	if state.Format != uint32(registryFormat.old) {
 		return nil, 0, fmt.Errorf("the registry's state has the format %d", state.Format)
 	}
-	state.Format = uint32(registryFormat.new)
+	state.Format, state.LossesUntold = uint32(registryFormat.new), true
 	return control.Append(b, state), 0, nil
 }

@@ -55,6 +55,15 @@ func (r *Registry) trustClocks(c *request.Command, operators grid.Time) (wait ti
 	return wait
 }
 
+// repeatLosses follows a conversion. A group that was added just after a restore may have had the earlier build's news of that still on
+// its way, in a form that this build doesn't read. It hears again before any service can move to it.
+func (r *Registry) repeatLosses() {
+	if r.state.LossesUntold && r.env.Losses().GetRestore() != nil {
+		r.changeLosses(r.env.Losses())
+	}
+	r.state.LossesUntold = false
+}
+
 func (r *Registry) changeLosses(all *control.Losses) {
 	r.env.NoteLosses(all)
 	r.showLosses()

@@ -146,6 +146,7 @@ func (r *Registry) Advance(observations *control.Observations) grid.Time {
 	r.noteCredit(observations.GetDisk())
 	r.noteAcks()
 	r.renewDeedKey(observations.GetSecret())
+	r.repeatLosses()
 	r.sendRows()
 	r.advancePending()
 	timed := r.moves.Advance()

@@ -36,7 +36,8 @@ type State struct {
 	Autopilot        *Autopilot             `protobuf:"bytes,8,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
 	Rollout          *request.RolloutState  `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Backups          *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
-	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
+	LossesUntold     bool                   `protobuf:"varint,341,opt,name=losses_untold,json=lossesUntold,proto3" json:"losses_untold,omitempty"` // some group may lack them: see registry/losses.go
+	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`   // of the latest order that has spoken for every service: see overtaking.go
 	Slowdowns        []*Slowdown            `protobuf:"bytes,490,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
 	DeedKey          []byte                 `protobuf:"bytes,370,opt,name=deed_key,json=deedKey,proto3" json:"deed_key,omitempty"`                // private, of Ed25519: see registry/deeds.go
 	DeedKeyEnds      uint64                 `protobuf:"varint,371,opt,name=deed_key_ends,json=deedKeyEnds,proto3" json:"deed_key_ends,omitempty"` // the first cut that copies it, or 0 if it has come from a backup
@@ -163,6 +164,13 @@ func (x *State) GetBackups() *v1.BackupStatus {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *State) GetLossesUntold() bool {
+	if x != nil {
+		return x.LossesUntold
+	}
+	return false
 }
 
 func (x *State) GetOrderedAsOf() uint64 {
@@ -2038,7 +2046,8 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xfc\t\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xa2\n" +
+	"\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2049,7 +2058,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x11directory_version\x18\a \x01(\x04R\x10directoryVersion\x128\n" +
 	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x128\n" +
 	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x124\n" +
-	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\"\n" +
+	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12$\n" +
+	"\rlosses_untold\x18\xd5\x02 \x01(\bR\flossesUntold\x12\"\n" +
 	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x128\n" +
 	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1a\n" +
 	"\bdeed_key\x18\xf2\x02 \x01(\fR\adeedKey\x12#\n" +
