@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -23,6 +24,8 @@ type backups struct {
 	wanted []*cutSnapshot
 	reader world.Lane // made for the first backup
 	salt   uint64     // see store.Snapshot.Version
+
+	waitsSince atomic.Int64 // when a cut last began to wait for a checkpoint, or 0: see giveWay
 }
 
 // A cutSnapshot is the state at a cut, from when it is asked for until it is released.
@@ -132,12 +135,15 @@ func (b *backups) waitsForCut(entry machine.Opened) bool {
 		if s.cut <= a.machine.LastCut() || s.cut > entry.Observations.GetCut() || s.description.GetIndex() == index {
 			continue
 		}
+		waited := s.waits
 		switch s.unpin(); {
 		case a.starved || a.rerun.target.index != 0:
 			continue
 		case a.writing:
 			a.r.cfg.Event("cut waited for a checkpoint")
-			s.waits = true
+			if s.waits = true; !waited {
+				b.waitsSince.Store(int64(a.r.world.Elapsed()))
+			}
 			return true
 		}
 		if s.description = b.describe(); a.saved == index {
@@ -225,6 +231,23 @@ func (b *backups) everySecond() {
 			b.release(s)
 		}
 	}
+}
+
+// giveWay is called on the control lane, while the leader's callers wait for the hash of an entry that this replica has yet to run. A backup names no
+// more followers than a whole group can do without, so others are down or slow. A cut that has waited a while for a checkpoint is then given up.
+func (b *backups) giveWay() {
+	r, since := b.a.r, b.waitsSince.Load()
+	if since == 0 || !r.limits.MaxCutWait.Reached(r.world.Elapsed()-time.Duration(since)) || !b.waitsSince.CompareAndSwap(since, 0) {
+		return
+	}
+	b.a.lane.Do(func() {
+		for _, s := range slices.Clone(b.wanted) {
+			if s.waits && b.waitsSince.Load() == 0 { // otherwise it is a later wait
+				r.cfg.Event("cut given up for calls")
+				b.release(s)
+			}
+		}
+	})
 }
 
 // drop follows the machine's. A snapshot doesn't outlast that, nor does a checkpoint that is yet to be written.

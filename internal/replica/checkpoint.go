@@ -29,8 +29,8 @@ const entryOverheadBytes = 2048
 // distances with which they began.
 //
 // For a catch-up, the log names an entry after which every follower cuts one and pins it (transfer.Server.Share).
-// A follower that is still writing the one before applies nothing until it can. So the leader takes no part, nor does
-// a replica whose disk is full.
+// One that can't cut just then takes no part, since it must not stop applying: see mayShare.
+// If none can, the catch-up takes a peer's own checkpoint.
 type checkpoints struct {
 	writer  world.Lane
 	saved   uint64 // the index of the last one written
@@ -48,8 +48,8 @@ type checkpoints struct {
 
 	streamsShortAt time.Duration // when they last had little that was unwritten
 
-	imageDue bool // the last entry has asked for a shared image, which is not cut yet
-	sharing  bool // the one being written is such an image
+	sharing  bool // the one being written is a shared image
+	declined bool // one was asked for while it was being written
 
 	bytesLeft  int64         // of log, until this replica's next turn
 	replayLeft time.Duration // the same in the time to replay
@@ -120,13 +120,28 @@ func (a *applier) applied(bytes int, observations *control.Observations) {
 		a.hasTurn = true
 		a.awaitTurn(a.r.cfg.Replicas)
 	}
-	if observations.GetPinImage() && a.leader == nil && !a.starved && a.rerun.target.index == 0 {
-		a.imageDue = true
-		a.stock()
+	if observations.GetPinImage() {
+		a.cutImage()
 	}
 	a.r.server.Strain.Set(a.r.world.Elapsed(), observations.GetStrain())
 	a.r.provideMemory()
 	a.maybeCheckpoint()
+}
+
+// cutImage follows an entry that asks for a shared image. That entry is committed, so the cut isn't put off.
+func (a *applier) cutImage() {
+	if a.mayShare() {
+		a.sharing = true
+		a.cut()
+	} else if a.writing {
+		a.declined = true
+		a.stock()
+	}
+}
+
+// mayShare is false for a leader, whose callers would feel the checkpoint, and for a disk so full that it could never be written.
+func (a *applier) mayShare() bool {
+	return a.leader == nil && !a.writing && a.rerun.target.index == 0 && !a.crowded()
 }
 
 // storeBehind reports whether the services that write most must wait for the disk to take some of the cache.
@@ -160,15 +175,11 @@ func (a *applier) maybeCheckpoint() {
 		return
 	}
 	a.reviewStreams()
-	if a.imageDue && a.crowded() { // it could never be written, and would cost the group this replica too
-		a.imageDue = false
-		a.stock()
-	}
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case index < a.rerun.target.index:
 	case index == a.rerun.target.index || a.machine.Halted() != nil:
 		a.cut()
-	case a.imageDue || dirty > a.dirtyLimit()*3/2 && (dirty > a.r.cfg.CacheBytes/2 || !a.crowded()):
+	case dirty > a.dirtyLimit()*3/2 && (dirty > a.r.cfg.CacheBytes/2 || !a.crowded()):
 		a.cut()
 	case a.replaying() && !wanted:
 		// Calls are waiting for the replay, and every replica of the group is replaying at once.
@@ -218,7 +229,7 @@ func (a *applier) cut() {
 	a.writingBytes, a.writingPieces = int64(a.r.store.Dirty()+pieces), int64(pieces)
 	a.cutStreams = int64(m.StreamBytes())
 	checkpoint := m.Cut()
-	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
+	a.hasTurn, a.tidying, a.writing = false, false, true
 	a.schedule()
 	hash, identical := m.StateHash(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {
@@ -229,7 +240,7 @@ func (a *applier) cut() {
 		if a.sharing {
 			a.share(hash, identical)
 		}
-		a.saved, a.sharing = index, false
+		a.saved, a.sharing, a.declined = index, false, false
 		a.backups.onSaved(index)
 		a.lend(nil)
 		a.stock()
@@ -266,7 +277,7 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 			return
 		}
 		a.r.cfg.Event("checkpoint waited for disk space")
-		a.starved, a.imageDue, a.sharing = true, false, false
+		a.starved, a.sharing = true, false
 		a.stock()
 		a.write(checkpoint, m, saved)
 		a.run()

@@ -11,7 +11,7 @@ import (
 // holdUp has every replica wait at the next of so many entries, as they would in a long handler.
 func (g *trio) holdUp(entries int) {
 	for _, r := range g.replicas {
-		r.applier.imageDue, r.applier.writing = true, true
+		r.applier.rerun.target.index, r.applier.writing = r.applier.machine.Index(), true
 	}
 	for i := range uint64(entries) {
 		g.replicas[0].Receive(grid.NodeID{Group: grid.Gateways}, grid.AppendExchange(nil, grid.FrameSubmit, i+1, []byte("x")))
@@ -27,7 +27,7 @@ func TestAStuckLeaderHandsOverOnlyToAFollowerThatIsAhead(t *testing.T) {
 		t.Fatalf("all were held up by one entry, and the term has gone from %d to %d", term, g.replicas[0].Health().Term)
 	}
 	a := g.replicas[2].applier
-	a.imageDue = false
+	a.rerun.target.index = 0
 	a.lane.Do(a.run)
 	if g.pass(2 * time.Second); g.replicas[2].leader == nil {
 		t.Fatal("the follower that has got through the entry doesn't lead")

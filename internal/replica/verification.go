@@ -114,6 +114,9 @@ func (r *Replica) hear(from uint16, f hashFrame) {
 	if r.state.restoring {
 		return
 	}
+	if f.asks && f.index > r.state.applied && r.known.Known && from == r.known.Index {
+		r.applier.backups.giveWay()
+	}
 	if said := (entryHash{f.index, f.hash}); !f.asks && f.hasState && said.index != 0 {
 		r.onHash(int(from), consensus.StateHash{Index: f.index, Hash: f.hash})
 		// One that has had our state may know it to be verified, by a hash that we have yet to reach.

@@ -680,6 +680,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.
 - [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refused what a wipe had left.
 - [S1570](S1570-many-small-writers-outrun-a-slow-disk.md): hundreds of small writers outrun a slow disk.
+- [S2200](S2200-a-wiped-follower-stopped-its-group.md): one wiped follower stopped its whole group.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.

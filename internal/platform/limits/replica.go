@@ -235,6 +235,8 @@ type Replica struct {
 	MaxBackups Count `default:"4" draw:"2.."`
 	// BackupLease is how long it keeps a snapshot for a backup that has stopped asking.
 	BackupLease Duration `default:"1m" draw:"20s.."`
+	// MaxCutWait is how long a follower waits at a cut for an earlier checkpoint, if its group answers nothing without it.
+	MaxCutWait Duration `default:"250ms" draw:"10ms.."`
 	// MaxCutHold and MaxCutHoldBytes bound the answers that a leader holds back while the groups cut, whatever the backup asks for.
 	MaxCutHold      Duration `default:"8s" draw:"2s.."`
 	MaxCutHoldBytes Bytes    `default:"256MiB" draw:"1MiB.."`

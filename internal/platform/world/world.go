@@ -127,6 +127,18 @@ func Beside(w World, a, b func()) {
 	b()
 }
 
+// Overlap calls wait with each number below n, and returns when all have returned. It is for functions of a Background lane
+// that only wait for a disk, so many may run at once, however few the cores.
+func Overlap(w World, n int, wait func(i int)) {
+	if w, ok := w.(interface{ Overlap(int, func(int)) }); ok && n > 1 {
+		w.Overlap(n, wait)
+		return
+	}
+	for i := range n {
+		wait(i)
+	}
+}
+
 // InSpareTime calls f, and returns when that has. On a machine that is shared, f and whatever it spreads leave the CPUs to other
 // processes, but for a tenth of a share. Only the lane that uses Spread may use it.
 func InSpareTime(w World, f func()) {

@@ -94,7 +94,7 @@ func (s *Server) newImage(f *fetch, shelf Shelf) (*image, verdict) {
 		return nil, soon
 	case f.unshared:
 		return s.pinConfirmed(f.atLeast)
-	case shelf.Lacking || shelf.Leading:
+	case shelf.Lacking || shelf.Leading || shelf.Declined && !f.insist:
 		return nil, busy
 	}
 	return nil, soon

@@ -26,6 +26,7 @@ type Shelf struct {
 	Lacking    bool                             // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
 	Waits      Wait                             // for that copy
 	Sharing    bool                             // it is writing a checkpoint that the other followers are writing too
+	Declined   bool                             // it is writing an earlier one, and so won't have theirs
 	Leading    bool
 }
 

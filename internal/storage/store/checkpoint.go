@@ -179,10 +179,8 @@ func (c *Checkpoint) write() error {
 		tables = append(tables, s.newTable(CategoryCheckpoint))
 		p.write(tables[len(tables)-1])
 	}
-	for _, t := range tables { // before any has a second name, which would outlast a lack of space
-		if err := t.finish(); err != nil {
-			return err
-		}
+	if err := s.finishAll(tables); err != nil { // before any has a second name, which would outlast a lack of space
+		return err
 	}
 	added, err := s.linkIncrements(c.tracked, own, c.index)
 	if err != nil {

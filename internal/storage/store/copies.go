@@ -116,20 +116,17 @@ func (s *Store) onlyCopies(spaces []SpaceID) []SpaceID {
 
 // eraseCopies erases those of some spaces that are copies.
 func (s *Store) eraseCopies(spaces []SpaceID) error {
-	for _, sp := range s.onlyCopies(spaces) {
-		if err := s.erase(sp); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.erase(s.onlyCopies(spaces)...)
 }
 
-// erase removes a space's pairs and its record, in one durable step that writes no table.
-func (s *Store) erase(sp SpaceID) error {
-	if s.fail(s.excise(spaceRange(sp))); s.Err() != nil {
-		return s.Err()
+// erase removes each space's pairs and its record, in one durable step that writes no table.
+func (s *Store) erase(spaces ...SpaceID) error {
+	for _, sp := range spaces {
+		if s.fail(s.excise(spaceRange(sp))); s.Err() != nil {
+			return s.Err()
+		}
 	}
-	return s.unlistCopies([]SpaceID{sp})
+	return s.unlistCopies(spaces)
 }
 
 // reviewCopies takes back the names that have no record. A space with no pairs was being begun or dropped at a crash, and may

@@ -77,3 +77,27 @@ func TestAnOwnedSpaceIsNoCopyFromTheNextCheckpointOn(t *testing.T) {
 		t.Fatal("the record is still there, or the pairs are not")
 	}
 }
+
+func TestACheckpointsTablesAreFlushedTogether(t *testing.T) {
+	const spaces = 20
+	most := 0
+	s, err := Open(vfs.NewMem(), "state", Options{Overlap: func(n int, wait func(int)) {
+		most = max(most, n)
+		for i := range n {
+			wait(i)
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	var tracked []Tracked
+	for sp := range SpaceID(spaces) {
+		tracked = append(tracked, Tracked{Space: sp + 1, KeepBytes: 1 << 20})
+		s.Set(sp+1, []byte("key"), []byte("value"))
+	}
+	s.Track(tracked)
+	if err := s.Cut(1, nil).Write(); err != nil || most < spaces {
+		t.Fatalf("%d tables of %d were flushed together: %v", most, spaces, err)
+	}
+}

@@ -78,6 +78,8 @@ type Options struct {
 	Space *diskspace.Space
 	// Beside, if set, calls two functions, perhaps side by side, and returns when both have.
 	Beside func(a, b func())
+	// Overlap, if set, calls a function that waits for the disk with each number below n, perhaps many at once, and returns when all have.
+	Overlap func(n int, wait func(i int))
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
@@ -112,9 +114,10 @@ type Store struct {
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
-	sideBySide   func(a, b func())     // or nil
-	lockstep     bool                  // see Options.Lockstep; false until compactions may run
-	random       func(n uint64) uint64 // for skipNumbers
+	sideBySide   func(a, b func())             // or nil
+	overlap      func(n int, wait func(i int)) // or nil
+	lockstep     bool                          // see Options.Lockstep; false until compactions may run
+	random       func(n uint64) uint64         // for skipNumbers
 
 	failure  atomic.Pointer[error]
 	onDamage atomic.Pointer[func(error)]
@@ -164,7 +167,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	s := &Store{
 		fs:          fsys,
 		dir:         fsys.PathJoin(dir),
-		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside,
+		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap,
 		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))

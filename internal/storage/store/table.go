@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -78,6 +79,19 @@ func (t *table) finish() error {
 	return t.err
 }
 
+// finishAll overlaps the tables' flushes. A checkpoint has a table for each service that is staged or moving, so there may be thousands.
+func (s *Store) finishAll(tables []*table) error {
+	if open := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return t.writer == nil }); s.overlap != nil {
+		s.overlap(len(open), func(i int) { _ = open[i].finish() })
+	}
+	for _, t := range tables {
+		if err := t.finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // discard deletes the table unless it has been ingested. What it fails to delete, Open will.
 func (t *table) discard() {
 	if t.path != "" {
@@ -91,11 +105,11 @@ func (t *table) discard() {
 // given, and adds tables that don't overlap each other. If prepare isn't nil it is called first, and may veto
 // the step. No other ingest comes between the two.
 func (s *Store) ingest(erase pebble.KeyRange, prepare func() error, tables ...*table) error {
+	if err := s.finishAll(tables); err != nil {
+		return err
+	}
 	var paths []string
 	for _, t := range tables {
-		if err := t.finish(); err != nil {
-			return err
-		}
 		if t.path != "" {
 			paths = append(paths, t.path)
 		}
