@@ -79,7 +79,9 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	}
 	t := w.prepare(s, fromClients, sandbox.KindCall, c.Method, c.Body)
 	t.message.Identity, t.asker = c.Caller.Identity(), tickets.Asker{Gateway: c.Gateway, Session: id, Number: c.Number, Stamp: c.FirstSent}
-	forInstance(t, c.Instance)
+	if s.partition {
+		forInstance(t, c.Instance)
+	}
 	if t.operator = c.Caller.Operator(); c.Avoid != 0 {
 		t.avoid, t.attempt = c.Avoid, c.Attempt
 	}

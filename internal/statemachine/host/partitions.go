@@ -21,7 +21,7 @@ import (
 
 const errNoInstance sandbox.Reject = "this is a partition of a class: call one of its instances, as CLASS@KEY"
 
-// forInstance has a partition's handler run for the instance with a key. A plain service takes no notice.
+// forInstance has a partition's handler run for the instance with a key.
 func forInstance[T string | []byte](t *handler, key T) {
 	if s := t.service; s.partition && len(key) > 0 && grid.CheckKey(key) == nil {
 		t.message.Self = grid.InstanceAddress(s.shard.host.rows[s.id].Address, key)
@@ -29,10 +29,10 @@ func forInstance[T string | []byte](t *handler, key T) {
 	}
 }
 
-// fromInstance is handler.from for a service that may be a partition.
-func (t *handler) fromInstance(r *row, key []byte) {
-	if t.from(r); r.Partition {
-		t.message.Caller = grid.InstanceAddress(r.Address, key)
+// between follows handler.from, if the handler's service or the other is a partition. It has the key at each end.
+func (t *handler) between(own []byte, other *row, others []byte) {
+	if forInstance(t, own); other.Partition {
+		t.message.Caller = grid.InstanceAddress(other.Address, others)
 	}
 }
 

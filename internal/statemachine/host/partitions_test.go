@@ -92,6 +92,25 @@ func TestStoredBytesAndTimersAreLimitedForEachInstance(t *testing.T) {
 	g.expect(string(x.Timers.Items[0].Name), "c")
 }
 
+func TestAScanEndsWithItsInstance(t *testing.T) {
+	g, keys := newClassBench(t), []string{"x", "x0", "xy", "y"}
+	for i, key := range keys {
+		g.put(key, i+1, 1)
+	}
+	for i, key := range keys {
+		for _, to := range []string{"", "\xff\xff"} {
+			var seen string
+			g.do(key, func(h sandbox.Host, _ *sandbox.Message) error {
+				for name, _, ok := h.Next(nil, []byte(to)); ok && len(seen) < 10; name, _, ok = h.Next(append(slices.Clone(name), 0), []byte(to)) {
+					seen += string(name)
+				}
+				return nil
+			})
+			g.expect(seen, "0123"[:i+1])
+		}
+	}
+}
+
 func TestALargeInstanceIsGoneAtOnceAndErasedInPages(t *testing.T) {
 	g := newClassBench(t)
 	g.put("x", 2000, 10)

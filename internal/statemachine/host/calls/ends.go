@@ -32,9 +32,13 @@ func (p *Pending) Ends() (_ Ends, context []byte) {
 // CountForInstance counts a partition's call in or out of its instance's holding.
 func (p *Pending) CountForInstance(a *budgets.Account, bytes int) {
 	if a.Divided() {
-		ends, _ := p.Ends()
-		a.CountFor(string(ends.From), 0, bytes)
+		p.countFor(a, bytes) // apart, so that the test is inlined
 	}
+}
+
+func (p *Pending) countFor(a *budgets.Account, bytes int) {
+	ends, _ := p.Ends()
+	a.CountFor(string(ends.From), 0, bytes)
 }
 
 // IgnoreOutcome is for a call of an instance that has been destroyed.

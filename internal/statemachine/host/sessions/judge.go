@@ -24,7 +24,7 @@ func refuse(status grid.Status) (Action, Outcome) { return Refuse, Outcome{Statu
 func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 	id := IDOf(c)
 	s, exists := t.sessions.Get(id.Session)
-	s, laterLease := leased(s, c)
+	laterLease := s.enterLease(c)
 	t.see(c.FirstSent)
 	if o, ok := t.overdueOutcome(id, c.FirstSent); ok {
 		t.env.Note("resend answered from the shelf")

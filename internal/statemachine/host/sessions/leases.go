@@ -5,12 +5,12 @@ import "meridian/internal/protocol/grid"
 // A session that calls instances may skip to the start of a later lease: see grid.LeaseBits. Its client has had all outcomes of the
 // earlier ones, or has been refused them. The record's count only rises by that, so no call that has run can run again.
 
-// leased returns a session's record as a call finds it, and whether the call is of a later lease than the record.
-func leased(s Session, c *grid.ClientCall) (_ Session, later bool) {
+// enterLease makes a session's record what a call finds, and reports whether the call is of a later lease than it was.
+func (s *Session) enterLease(c *grid.ClientCall) (later bool) {
 	if start := grid.LeaseStart(c.Number); len(c.Instance) > 0 && start > s.Ran {
 		s.Ran, s.Dropped, later = start, start, true
 	}
-	return s, later
+	return later
 }
 
 // endEarlierLeases drops their outcomes, and reports whether one step was enough for that.

@@ -140,7 +140,7 @@ func (t *Table) Get(id ID) (Session, bool) { return t.sessions.Get(id) }
 func (t *Table) Begin(c *grid.ClientCall) (before Session) {
 	s := t.sessions.Edit(ID(c.Session))
 	before = *s
-	*s, _ = leased(*s, c)
+	s.enterLease(c)
 	if s.latest, s.newestStamp = t.service.Clock(), max(s.newestStamp, c.FirstSent); s.Ran == s.Dropped {
 		s.checkAt = s.latest.Add(t.ttl.OutcomeTTL.Get())
 		t.service.SweepBy(s.checkAt)

@@ -14,7 +14,7 @@ const simPackage = "./internal/testing/sim"
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
 	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
-	"scan-beyond-an-instance":                {simPackage, "TestClassSeeds"},
+	"scan-beyond-an-instance":                {"./internal/statemachine/host", "TestAScanEndsWithItsInstance"},
 	"answer-another-instances-ticket":        {simPackage, "TestClassSeeds"},
 	"keep-a-destroyed-instances-work":        {simPackage, "TestClassSeeds"},
 	"skip-an-instances-migration":            {simPackage, "TestClassSeeds"},
