@@ -55,28 +55,29 @@ type Replica struct {
 	stable   stableIndex
 
 	// These belong to the control lane.
-	node       *consensus.Node
-	flushes    lastLane
-	carried    carried
-	leader     *leader            // while this replica leads
-	gateways   map[uint16]gateway // by index
-	state      state
-	switchover switchover
-	known      grid.Leadership
-	preference handover.Preference
-	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
-	steady     followerClock
-	wall       *world.WallClock
-	statusAt   time.Duration // when it last told the leader its status
-	preparing  bool
-	disk       diskState
-	probes     diskProbes
-	delays     delays
-	trail      trail
-	recovery   recovery
-	leaving    bool
-	lastAtTick uint64 // the log's last index
-	ticks      int
+	node        *consensus.Node
+	flushes     lastLane
+	carried     carried
+	leader      *leader            // while this replica leads
+	gateways    map[uint16]gateway // by index
+	state       state
+	switchover  switchover
+	known       grid.Leadership
+	lastLedTerm uint64
+	preference  handover.Preference
+	relievedAt  [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
+	steady      followerClock
+	wall        *world.WallClock
+	statusAt    time.Duration // when it last told the leader its status
+	preparing   bool
+	disk        diskState
+	probes      diskProbes
+	delays      delays
+	trail       trail
+	recovery    recovery
+	leaving     bool
+	lastAtTick  uint64 // the log's last index
+	ticks       int
 
 	provenUntil [grid.Registry + 1]time.Duration // its links to other groups: see reach.go
 	outreached  outreached
@@ -335,7 +336,8 @@ func (r *Replica) followLeadership() {
 		r.leader = nil
 		r.applier.lane.Do(func() { r.applier.lead(nil) })
 	}
-	if now.Known {
+	if now.Known && now.Term != r.lastLedTerm { // a follower that has campaigned in vain finds the same leader again
+		r.lastLedTerm = now.Term
 		r.delays.unrest.Note(r.world.Elapsed())
 		r.cfg.Log.Info("following a new leader", "leader", now.Index, "term", now.Term)
 	}

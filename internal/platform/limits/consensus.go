@@ -19,8 +19,10 @@ type Consensus struct {
 
 	// Elections.
 
-	// ElectionTimeout is the leader's silence after which a follower campaigns, and so the length of the leader's
-	// lease on its vote. A leader steps down after its followers have been silent for twice as long.
+	// LeastElectionTimeout is the silence after which a follower campaigns, if its leader has had steady work and has been punctual.
+	LeastElectionTimeout Duration `default:"90ms" draw:"60ms..200ms"`
+	// ElectionTimeout is the same for a leader that is idle or new. One that has been late gets up to half as much again.
+	// A leader steps down after its followers have been silent for twice as long.
 	ElectionTimeout Duration `default:"300ms" draw:"200ms..1s"`
 	// MaxRoundTrip is the longest round trip of the network by which these timers are lengthened.
 	MaxRoundTrip Duration `default:"500ms" draw:"1us.."`

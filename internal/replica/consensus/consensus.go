@@ -63,6 +63,7 @@ type Node struct {
 	peers    []peer // by index; this node's own is unused
 	trust    trust
 	vote     election
+	promise  promise
 	batching batching
 	relays   relays
 	growth   growth
@@ -105,6 +106,8 @@ type peer struct {
 	fence      uint64 // the entry whose safety will admit it, if it is recovering
 	fencedAt   time.Duration
 	answeredAt time.Duration // an append or a heartbeat
+	sentAt     time.Duration // the same
+	beaten     bool          // it was sent an empty envelope when keepPromise last ran
 	flowing    bool          // its last response accepted an append
 	batched    bool          // it gets its entries in batches
 	keepsUp    bool          // it has taken several entries in the last tick, and so needs no heartbeat
@@ -239,6 +242,8 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 // Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {
 	n.refused = false
+	n.timeSelf()
+	n.vote.tickedAt = n.World.Elapsed()
 	n.measureDistance()
 	n.dealRations()
 	if n.Leading() {
@@ -257,6 +262,7 @@ func (n *Node) Tick() {
 			n.beat()
 		}
 		n.pulse()
+		n.reviewPromise()
 		n.checkQuorum()
 		n.admit()
 		n.findFloor()

@@ -33,7 +33,7 @@ func (n *Node) MajorityRoundTrip() time.Duration {
 func (n *Node) electionTime() time.Duration { return 2 * n.vote.roundTrip }
 
 func (n *Node) electionTimeout() time.Duration {
-	return n.Limits.ElectionTimeout.Get() + n.electionTime()
+	return n.Limits.ElectionTimeout.Use() + n.electionTime()
 }
 func (n *Node) electionSpread() time.Duration {
 	return n.Limits.ElectionSpread.Use() + n.electionTime()

@@ -18,7 +18,13 @@ type election struct {
 	gaveWay      bool          // that has been put off for another candidate
 	early        bool          // campaignIfAllMet is about to bring it forward
 	ledAt        time.Duration // when a leader was last heard
+	ledTerm      uint64
+	ledBy        int
 	leased       bool
+	promised     bool // by that leader: see silence.go
+	punctuality  punctuality
+	tickedAt     time.Duration
+	yielded      bool // our first campaign since then has met a better one
 	tookOfficeAt time.Duration
 	waited       bool // the last round that we won relied on OldDisks
 	slow         slowVotes
@@ -46,10 +52,39 @@ type grant struct {
 	voter   lifeStatus
 }
 
-func (n *Node) heardLeader() {
-	n.vote.ledAt, n.vote.leased = n.World.Elapsed(), true
-	n.vote.slow = slowVotes{}
+func (n *Node) heardLeader(index int, term uint64, promised bool) {
+	n.timeLeader(term, promised)
+	v := &n.vote
+	v.ledAt, v.ledBy, v.leased, v.slow = n.World.Elapsed(), index, true, slowVotes{}
 	n.postpone()
+	if timeout := v.punctuality.timeout(n.Limits); timeout < n.Limits.ElectionTimeout.Get() {
+		v.at = v.ledAt + timeout + n.electionTime() + n.rankWait(n.rank(int(n.Self.Index))-1)
+	} else {
+		v.at += timeout - n.Limits.ElectionTimeout.Get()
+	}
+}
+
+// rank returns a replica's place in the order in which they campaign after the last leader. The first is 1.
+func (n *Node) rank(index int) int { return (index - n.vote.ledBy + n.Replicas) % n.Replicas }
+
+func (n *Node) rankWait(rank int) time.Duration {
+	return time.Duration(rank) * (n.Limits.RankGap.Use() + n.vote.roundTrip)
+}
+
+// leasedUntil returns when the last leader's hold on our vote ends. That is a little before we would campaign, since a candidate
+// may have heard its last word that much sooner.
+func (n *Node) leasedUntil() time.Duration {
+	if !n.vote.leased {
+		return 0
+	}
+	n.timeSelf()
+	return n.vote.ledAt + n.vote.punctuality.timeout(n.Limits) - promisedGap(n.Limits)
+}
+
+// justMissedLeader is true during the first campaigns after a leader has fallen silent.
+func (n *Node) justMissedLeader() bool {
+	v := &n.vote
+	return v.ledTerm == n.term && n.World.Elapsed()-v.ledAt < n.electionTimeout()
 }
 
 // giveWay puts off our campaign, so as not to split a vote that we are about to give. It does so only once for each
@@ -62,7 +97,7 @@ func (n *Node) giveWay() {
 }
 
 func (n *Node) postpone() {
-	n.vote.gaveWay, n.vote.early = false, false
+	n.vote.gaveWay, n.vote.early, n.vote.yielded = false, false, false
 	n.vote.at = n.World.Elapsed() + n.electionTimeout() + time.Duration(n.World.Random()%uint64(n.electionSpread()))
 }
 
@@ -75,7 +110,7 @@ func (n *Node) Lost(index int) {
 	if n.lead != voterID(index) || n.Leading() {
 		return
 	}
-	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * (n.Limits.RankGap.Use() + n.vote.roundTrip)
+	wait := n.rankWait(n.rank(int(n.Self.Index))-1) + n.rankWait(1)/4 // the others need a moment to learn of it too
 	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
 	n.campaignAfter(wait)
 }
@@ -95,7 +130,7 @@ func (n *Node) campaignIfAllMet() {
 	}
 	n.postpone()
 	n.vote.early = true
-	n.Lane.After(time.Duration(n.Self.Index)*(n.Limits.RankGap.Use()+n.vote.roundTrip), func() {
+	n.Lane.After(n.rankWait(int(n.Self.Index)), func() {
 		if n.vote.early {
 			n.vote.at = n.World.Elapsed()
 			n.maybeCampaign()
@@ -114,6 +149,10 @@ func (n *Node) campaignAfter(wait time.Duration) {
 func (n *Node) maybeCampaign() {
 	now := n.World.Elapsed()
 	if n.Leading() || now < n.vote.at {
+		return
+	}
+	if until := n.leasedUntil(); now < until { // it has grown since the campaign was planned
+		n.vote.at = until + promisedGap(n.Limits) + time.Duration(n.World.Random()%uint64(n.electionSpread()))
 		return
 	}
 	// One that would be slow to serve lets the others go first. It still tries: its log may be the newest.
@@ -136,12 +175,15 @@ func (n *Node) maybeCampaign() {
 	if alone.add(n.trust.lifeStatus); n.Replicas == 1 && !n.enough(alone, false) {
 		return // raft would elect it with no vote for us to count
 	}
+	if n.justMissedLeader() { // the others' leases may be about to end, and to ask again binds nobody
+		n.vote.at = min(n.vote.at, now+n.rankWait(n.Replicas)+n.electionTime())
+	}
 	_ = n.raft.Campaign()
 }
 
 func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	handOver := len(m.Context) > 0
-	if !handOver && (n.Leading() || n.vote.leased && !n.Limits.ElectionTimeout.Reached(n.World.Elapsed()-n.vote.ledAt)) {
+	if !handOver && (n.Leading() || n.World.Elapsed() < n.leasedUntil()) {
 		n.transmit(from, nil)
 		return
 	}
@@ -161,6 +203,9 @@ func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	upToDate := m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last
 	if m.GetTerm() > status.GetTerm() && upToDate {
 		n.giveWay()
+		// If two ask at once and both go on, the votes may split. So the one with the shorter log, or else the later rank, stops.
+		better := m.GetLogTerm() > lastTerm || m.GetIndex() > last || n.rank(from) < n.rank(int(n.Self.Index))
+		n.vote.yielded = n.vote.yielded || better && n.justMissedLeader()
 	}
 	n.step(m)
 }
@@ -194,6 +239,9 @@ func (n *Node) currentRound() (round, bool) {
 func (n *Node) countVotes() {
 	v := &n.vote
 	if current, ok := n.currentRound(); !ok || v.round != current {
+		return
+	}
+	if v.yielded && v.round.kind == pb.MsgPreVoteResp {
 		return
 	}
 	var voters quorum

@@ -46,6 +46,7 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 	e := envelope{lifeStatus: n.trust.lifeStatus, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
+		e.promised = n.promises()
 		if m.GetType() == pb.MsgApp {
 			p.toldCommit = m.GetCommit()
 		}
@@ -63,6 +64,9 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	channel := grid.Urgent
 	if isPulse(m) {
 		channel = grid.Pulse
+	}
+	if fromLeader(m.GetType()) {
+		p.sentAt = n.World.Elapsed()
 	}
 	head, rest := e.parts()
 	if p.paired && m.GetType() == pb.MsgApp {
@@ -103,6 +107,9 @@ func (n *Node) take(from int, e *envelope) {
 	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, e)
 	m, p := e.message, &n.peers[from]
+	if e.beat == n.term && n.following() && n.lead == voterID(from) {
+		n.heardLeader(from, e.beat, e.promised)
+	}
 	if m == nil || e.precedes(p.lifeStatus) { // admission doesn't vouch for what a life said before it
 		return
 	}
@@ -135,7 +142,7 @@ func (n *Node) take(from int, e *envelope) {
 		n.admit()
 	default:
 		if m.GetTerm() >= n.term {
-			n.heardLeader()
+			n.heardLeader(from, m.GetTerm(), e.promised)
 			n.hearApplied(m)
 			n.floor = e.floor
 			if e.admitted && e.toLife == n.trust.life {

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+)
+
+// How long a leader may be silent follows how punctual it has been. A leader with steady work promises each follower a word
+// every few milliseconds. Its entries mostly keep that promise, and empty envelopes fill the gaps. A follower measures how late
+// the words come, and its own ticks, and waits several times as long as the worst of those before it campaigns.
+//
+// So a punctual leader is missed after LeastElectionTimeout, and one on a crowded machine only after more than ElectionTimeout.
+// An idle leader promises nothing, since heartbeats are most of what an idle group costs. journal/a-silent-leader.md has the figures.
+
+const (
+	// lateFactor is how many times as late as the worst so far a word may be.
+	lateFactor = 4
+	// rememberedSeconds is for how long a late word counts. A new leader, or one that was idle, must be punctual for as long.
+	rememberedSeconds = 8
+	// steadyTicks is in how many ticks in a row the log must grow for its leader to make the promise.
+	steadyTicks = 5
+)
+
+// promisedGap is the longest time between the words of a leader that has made the promise.
+func promisedGap(l *limits.Consensus) time.Duration { return l.LeastElectionTimeout.Use() / 3 }
+
+// punctuality is a follower's record of the timeouts that recent delays call for.
+type punctuality struct {
+	needed [rememberedSeconds]time.Duration // the longest in each second, the present one first
+	second time.Duration
+}
+
+func (p *punctuality) need(now, timeout time.Duration) {
+	if passed := min(int(now/time.Second-p.second), len(p.needed)); passed > 0 {
+		copy(p.needed[passed:], p.needed[:])
+		clear(p.needed[:passed])
+	}
+	p.second, p.needed[0] = now/time.Second, max(p.needed[0], timeout)
+}
+
+// noteGap takes the time between two events that were to be no more than expected apart.
+func (p *punctuality) noteGap(now, gap, expected time.Duration) {
+	p.need(now, expected+lateFactor*max(0, gap-expected))
+}
+
+func (p *punctuality) timeout(l *limits.Consensus) time.Duration {
+	return min(max(slices.Max(p.needed[:]), l.LeastElectionTimeout.Get()), l.ElectionTimeout.Get()*3/2)
+}
+
+// timeLeader measures the silence that a leader's word has just ended.
+func (n *Node) timeLeader(term uint64, promised bool) {
+	v, now := &n.vote, n.World.Elapsed()
+	sameLeader, expected := term == v.ledTerm, 2*n.Limits.TickInterval.Get()
+	if v.promised {
+		expected = promisedGap(n.Limits)
+	}
+	if sameLeader {
+		v.punctuality.noteGap(now, now-v.ledAt, expected)
+	}
+	if !sameLeader || !promised {
+		v.punctuality.need(now, n.Limits.ElectionTimeout.Get())
+	}
+	v.ledTerm, v.promised = term, promised
+}
+
+// timeSelf counts a tick that is overdue like a late word: what has held this replica up may have held up its leader too,
+// or the words that are on their way.
+func (n *Node) timeSelf() {
+	v, now, gap := &n.vote, n.World.Elapsed(), promisedGap(n.Limits)
+	if late := now - v.tickedAt - n.Limits.TickInterval.Get(); late > 0 && v.tickedAt != 0 {
+		v.punctuality.noteGap(now, gap+late, gap)
+	}
+}
+
+// A promise is a leader's record of its own.
+type promise struct {
+	last       uint64 // the log's last index, at the last tick
+	grownTicks int
+	until      time.Duration
+	keeping    bool // the timer of keepPromise is set
+}
+
+func (n *Node) promises() bool { return n.Leading() && n.World.Elapsed() < n.promise.until }
+
+// reviewPromise is called at each of a leader's ticks.
+func (n *Node) reviewPromise() {
+	p := &n.promise
+	if n.Log.Last() == p.last {
+		p.grownTicks = 0
+		return
+	}
+	p.last = n.Log.Last()
+	if p.grownTicks++; p.grownTicks >= steadyTicks || n.promises() {
+		p.until = n.World.Elapsed() + n.Limits.ElectionTimeout.Get()
+	}
+	if n.promises() && !p.keeping && n.Replicas > 1 {
+		n.keepPromise()
+	}
+}
+
+// keepPromise runs twice in each gap. It goes on for a while after the promise has ended, so that the followers hear of the end.
+func (n *Node) keepPromise() {
+	now, half := n.World.Elapsed(), promisedGap(n.Limits)/2
+	n.promise.keeping = n.Leading() && now < n.promise.until+n.Limits.LeastElectionTimeout.Get()
+	if !n.promise.keeping {
+		return
+	}
+	n.Lane.After(half, n.keepPromise)
+	for i, p := range n.others {
+		// An entry is a word only if it arrives: it may be queued behind others, or with a relay that has died.
+		flowing := now-p.sentAt < half && now-p.answeredAt < half
+		if p.beaten = !flowing && !p.beaten; p.beaten {
+			e := n.envelop(i, nil)
+			e.beat = n.term
+			head, rest := e.parts()
+			world.SendJoined(n.World, n.node(i), grid.Pulse, head, rest)
+		}
+	}
+}
