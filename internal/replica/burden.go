@@ -50,12 +50,21 @@ func (l *leader) blocked() bool {
 	return r.limits.SpaceTimeout.Reached(now - l.unblockedAt)
 }
 
-// disksTooSmall counts the live replicas that have no space for an entry, and lack it.
+// disksTooSmall counts the replicas in touch that lack an entry, and have no space for it. One that has erased its state gives no
+// figure, so it counts only beside one that does.
 func (f *observations) disksTooSmall(bytes int64, index uint64) (n int) {
+	stateless := 0
 	for i, s := range f.statuses {
-		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && f.r.node.Lacks(i, index) {
+		switch {
+		case s == nil || !f.r.node.Reaches(i) || !f.r.node.Lacks(i, index):
+		case s.Disk == nil:
+			stateless++
+		case f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes:
 			n++
 		}
 	}
-	return n
+	if n == 0 {
+		return 0
+	}
+	return n + stateless
 }
