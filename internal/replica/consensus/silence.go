@@ -14,7 +14,7 @@ import (
 // the words come, and its own ticks, and waits several times as long as the worst of those before it campaigns.
 //
 // So a punctual leader is missed after LeastElectionTimeout, and one on a crowded machine only after more than ElectionTimeout.
-// An idle leader promises nothing, since heartbeats are most of what an idle group costs. journal/a-silent-leader.md has the figures.
+// An idle leader promises nothing, since heartbeats are most of what an idle group costs.
 
 const (
 	// lateFactor is how many times as late as the worst so far a word may be.
