@@ -72,6 +72,8 @@ type Config struct {
 	Formats versions.Set
 	Convert machine.Converter
 	Reloads bool // see machine.Build
+	// AuditsDeltas is for a simulation: see catchup.Sender.
+	AuditsDeltas bool
 
 	Limits *limits.Set // nil for the defaults
 	Tuning
@@ -123,6 +125,7 @@ type Tuning struct {
 	CheckpointBytes int64         // of log, after which a checkpoint is due
 	CheckpointAge   time.Duration // after which any change is due for one
 	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
+	HistoryBytes    int64         // of past checkpoints, kept for those too; with 0, a follower always runs the log
 
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration
@@ -141,6 +144,7 @@ func DefaultTuning() Tuning {
 		CheckpointBytes: 24 << 20,
 		CheckpointAge:   20 * time.Second,
 		KeepLogBytes:    256 << 20,
+		HistoryBytes:    0,
 		SpreadAbove:     400 * time.Microsecond,
 		PageBytes:       256 << 10,
 	}

@@ -129,7 +129,7 @@ func (r *Replica) storeOptions() store.Options {
 	return store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, MaxPile: r.cfg.MaxPile, Log: r.cfg.Log, OnDamage: r.fail,
 		IngestBytes: min(128*r.cfg.PageBytes, maxIngestBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
-		Lockstep: r.cfg.Lockstep, Beside: func(a, b func()) { world.Beside(r.world, a, b) },
+		HistoryBytes: r.cfg.HistoryBytes, Lockstep: r.cfg.Lockstep, Beside: func(a, b func()) { world.Beside(r.world, a, b) },
 		Overlap: func(n int, wait func(int)) { world.Overlap(r.world, n, wait) },
 	}
 }

@@ -47,6 +47,7 @@ type Replica struct {
 	server   *transfer.Server
 	puller   *transfer.Puller
 	verifier *transfer.Verifier
+	deltas   *deltas
 	stop     sync.Once
 	stopped  atomic.Bool
 	nudges   nudges
@@ -97,6 +98,7 @@ type state struct {
 	feeder
 	applied      uint64 // the last entry that is both run and committed
 	appliedAt    time.Duration
+	now          grid.Time     // the group's steady time, as of that entry
 	wallOffset   time.Duration // the group's wall time less its steady time, as of that entry
 	hash         uint64
 	checkpoint   uint64
@@ -169,6 +171,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 			}
 		},
 	}
+	r.deltas = newDeltas(r)
 	var index uint64
 	var err error
 	if !r.missedHalt() {
@@ -189,6 +192,8 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 func (r *Replica) Close() error {
 	r.puller.Close()
 	r.server.Close()
+	r.deltas.receiver.Close()
+	r.deltas.sender.Close()
 	if r.log == nil { // it could not be opened
 		return r.store.Close()
 	}
@@ -226,6 +231,10 @@ func (r *Replica) receive(from sender, frame []byte) {
 		r.server.Receive(from.NodeID, content)
 	case kind == grid.FramePage:
 		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, frame) })
+	case kind == grid.FrameCatchUp:
+		if from.Group == r.cfg.Self.Group {
+			r.deltas.receive(from.NodeID, frame)
+		}
 	default:
 		taken, admitted := r.nudges.admit(from.NodeID, kind, content)
 		if !admitted {
@@ -450,6 +459,7 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
+	r.deltas.tick()
 	r.seekHashes()
 	r.limitWaitForCommit()
 	r.fetchIfLogIsKept()
@@ -471,6 +481,7 @@ func (r *Replica) tick() {
 	if r.ticks%r.ticksPerSecond() == 0 {
 		r.measureDisk()
 		r.applier.lane.Do(r.applier.everySecond)
+		r.deltas.forgetHistory()
 	} else if r.space.Usage().Low() {
 		r.measureDisk()
 	}

@@ -153,7 +153,7 @@ func (r *Replica) onApplied(e result) (news bool) {
 	if e.index != s.applied {
 		s.appliedAt = r.world.Elapsed()
 	}
-	s.applied, s.hash, s.wallOffset, g.logged = e.index, e.hash, e.wallOffset, max(g.logged, e.logged)
+	s.applied, s.hash, s.now, s.wallOffset, g.logged = e.index, e.hash, e.now, e.wallOffset, max(g.logged, e.logged)
 	g.advance(e.verified)
 	return news
 }

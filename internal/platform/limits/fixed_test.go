@@ -11,7 +11,7 @@ import (
 )
 
 // simulated are the packages whose bounds and timeouts belong in this one.
-var simulated = strings.Fields("gateway/router replica replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
+var simulated = strings.Fields("gateway/router replica replica/catchup replica/consensus replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
 	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
 	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/instances statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
@@ -20,17 +20,17 @@ var simulated = strings.Fields("gateway/router replica replica/consensus replica
 var fixed = map[string]string{
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints
 		replica.usualEntries replica.usualQuestions replica.backupSilence`,
-	"a name, a version or part of a format": `consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace tickets.storedAhead host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace tickets.storedAhead host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations consensus.need host.maxFactor host.recordKinds moves.View replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
-	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
+	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear replica.maxGateways transfer.maxPageBytes transfer.maxPages catchup.maxPageBytes catchup.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.shortestHold router.longDeferral
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed host.namedOverdue`,
-	"a weight in a formula, with no code behind it": `consensus.spareFollowers consensus.lateFactor consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
+	"a weight in a formula, with no code behind it": `catchup.chronicPart catchup.worthwhile consensus.spareFollowers consensus.lateFactor consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
 		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
 		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.slowdownStep replica.easingIntervals replica.slowdownMemory replica.overloadedIntervals

@@ -38,6 +38,7 @@ type Local struct {
 	Consensus Consensus
 	Replica   Replica
 	Transfer  Transfer
+	CatchUp   CatchUp
 	Router    Router
 }
 

@@ -60,6 +60,7 @@ const (
 	FrameParcels                         // parts of streams, on their way through followers: see package carriers
 	FrameAppends                         // inside a group: an append that one follower passes on to another
 	FrameBackfill                        // inside a group: asks a follower to make a FrameAppends from its own log
+	FrameCatchUp                         // inside a group: see package catchup
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

@@ -9,7 +9,7 @@ import (
 // Heartbeats are small, and may arrive where entries don't. So being in touch doesn't show that a follower advances, and its own
 // log can't tell it what it lacks. A heartbeat says how far the leader has applied, in a field that Raft doesn't use there.
 
-type appliedIndices struct{ own, leaders uint64 }
+type appliedIndices struct{ own, leaders, committed uint64 }
 
 func (n *Node) tellApplied(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeat {
@@ -21,6 +21,7 @@ func (n *Node) hearApplied(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeat {
 		n.applied.leaders = m.GetIndex()
 	}
+	n.applied.committed = max(n.applied.committed, m.GetCommit())
 }
 
 // GroupApplied returns an index that a leader or a majority is known to have applied. A busy follower gets no heartbeats.

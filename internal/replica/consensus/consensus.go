@@ -118,6 +118,7 @@ type peer struct {
 	heldBytes  int
 	awaited    uint64 // see AwaitCommit
 	toldCommit uint64
+	skippedAt  int    // the tick at which its log was last told to skip
 	hashed     uint64 // the last entry of which it has sent a hash
 	backfill
 	intake

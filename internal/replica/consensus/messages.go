@@ -51,7 +51,7 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 			p.toldCommit = m.GetCommit()
 		}
 	} else if n.lead == voterID(to) {
-		e.awaited, e.hashes, n.hashes = n.awaited, n.hashes, n.hashes[:0]
+		e.awaited, e.state, e.hashes, n.hashes = n.awaited, n.stateBeyondLog(), n.hashes, n.hashes[:0]
 	}
 	return e
 }
@@ -140,6 +140,7 @@ func (n *Node) take(from int, e *envelope) {
 			n.step(m)
 		}
 		n.admit()
+		n.skip(from, e.state)
 	default:
 		if m.GetTerm() >= n.term {
 			n.heardLeader(from, m.GetTerm(), e.promised)

@@ -4,6 +4,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/movestate"
+	"meridian/internal/storage/store"
 )
 
 // These are for a replica that fetches copies before its host asks for them. They change nothing.
@@ -21,4 +22,17 @@ func (e *destinationEnd) BeforeMirror(move grid.MoveID) (Copy, bool) {
 		return Copy{}, false
 	}
 	return Copy{Move: move, Source: a.source, Space: a.service.space, Bytes: a.bytes, BytesPerSecond: a.bytesPerSecond, Load: a.load}, true
+}
+
+// CopySpaces sorts the arriving services' copies. The early ones have had none of the writes that come through the log.
+// The lacking ones have, or are about to, and this replica has not verified them.
+func (e *destinationEnd) CopySpaces() (early, lacking []store.SpaceID) {
+	for _, move := range inOrder(e.arrivals) {
+		if a := e.arrivals[move]; a.state <= movestate.FinishingCopy {
+			early = append(early, a.service.space)
+		} else if a.state.IsFollowing() && a.copy.state != copyVerified {
+			lacking = append(lacking, a.service.space)
+		}
+	}
+	return early, lacking
 }

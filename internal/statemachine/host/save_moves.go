@@ -31,7 +31,7 @@ func (h *Host) saveMoves(saved *layout.Host) (batches [][][]byte) {
 		saved.Settling[uint64(move)] = index
 	}
 	for move, old := range h.oldCopies {
-		saved.OldCopies[uint64(move)] = &layout.OldCopy{Space: uint64(old.space), Offer: old.offer.save(), FreeAt: int64(old.freeAt)}
+		saved.OldCopies[uint64(move)] = &layout.OldCopy{Space: uint64(old.space), Offer: old.offer.save(), FreeAt: int64(old.freeAt), Sum: layout.SumOf(old.sum)}
 	}
 	return batches
 }
@@ -56,7 +56,7 @@ func (h *Host) loadMoves(saved *layout.Host, r *wire.Reader) {
 		h.settling[grid.MoveID(move)] = index
 	}
 	for move, old := range saved.OldCopies {
-		h.oldCopies[grid.MoveID(move)] = &oldCopy{space: store.SpaceID(old.Space), offer: loadOffer(old.Offer), freeAt: grid.Time(old.FreeAt)}
+		h.oldCopies[grid.MoveID(move)] = &oldCopy{space: store.SpaceID(old.Space), offer: loadOffer(old.Offer), freeAt: grid.Time(old.FreeAt), sum: old.Sum.Load()}
 	}
 }
 

@@ -1613,10 +1613,12 @@ func (x *HeldCopies) GetWaiting() [][]byte {
 }
 
 type OldCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Space         uint64                 `protobuf:"varint,1,opt,name=space,proto3" json:"space,omitempty"`
-	Offer         *Offer                 `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
-	FreeAt        int64                  `protobuf:"varint,3,opt,name=free_at,json=freeAt,proto3" json:"free_at,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Space  uint64                 `protobuf:"varint,1,opt,name=space,proto3" json:"space,omitempty"`
+	Offer  *Offer                 `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
+	FreeAt int64                  `protobuf:"varint,3,opt,name=free_at,json=freeAt,proto3" json:"free_at,omitempty"`
+	// Of its pairs. Empty if the service left under an earlier release.
+	Sum           *Sum `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1672,13 @@ func (x *OldCopy) GetFreeAt() int64 {
 		return x.FreeAt
 	}
 	return 0
+}
+
+func (x *OldCopy) GetSum() *Sum {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
 }
 
 var File_internal_statemachine_layout_layout_proto protoreflect.FileDescriptor
@@ -1847,11 +1856,12 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\awaiting\x18\x04 \x03(\fR\awaiting\"f\n" +
+	"\awaiting\x18\x04 \x03(\fR\awaiting\"\x8e\x01\n" +
 	"\aOldCopy\x12\x14\n" +
 	"\x05space\x18\x01 \x01(\x04R\x05space\x12,\n" +
 	"\x05offer\x18\x02 \x01(\v2\x16.meridian.layout.OfferR\x05offer\x12\x17\n" +
-	"\afree_at\x18\x03 \x01(\x03R\x06freeAtB'Z%meridian/internal/statemachine/layoutb\x06proto3"
+	"\afree_at\x18\x03 \x01(\x03R\x06freeAt\x12&\n" +
+	"\x03sum\x18\x04 \x01(\v2\x14.meridian.layout.SumR\x03sumB'Z%meridian/internal/statemachine/layoutb\x06proto3"
 
 var (
 	file_internal_statemachine_layout_layout_proto_rawDescOnce sync.Once
@@ -1919,14 +1929,15 @@ var file_internal_statemachine_layout_layout_proto_depIdxs = []int32{
 	4,  // 21: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
 	16, // 22: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
 	12, // 23: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
-	3,  // 24: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
-	7,  // 25: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
-	18, // 26: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 24: meridian.layout.OldCopy.sum:type_name -> meridian.layout.Sum
+	3,  // 25: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
+	7,  // 26: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
+	18, // 27: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_layout_layout_proto_init() }

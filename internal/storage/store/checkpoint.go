@@ -186,7 +186,7 @@ func (c *Checkpoint) write() error {
 	if err != nil {
 		return s.fail(err)
 	}
-	if err := s.ingest(savedRange, func() error { return s.unlistCopies(c.owns) }, tables...); err != nil {
+	if err := s.ingestCheckpoint(c.index, func() error { return s.unlistCopies(c.owns) }, tables); err != nil {
 		return err
 	}
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.

@@ -74,6 +74,8 @@ type Options struct {
 	BlockCacheBytes int
 	// IngestBytes is how much of a bulk copy is made durable at a time.
 	IngestBytes int
+	// HistoryBytes bounds the tables of past checkpoints that are kept for deltas. Zero keeps none.
+	HistoryBytes int64
 	// Space, if set, holds the store's files to their ranks. It must be that of the store's file system.
 	Space *diskspace.Space
 	// Beside, if set, calls two functions, perhaps side by side, and returns when both have.
@@ -132,6 +134,7 @@ type Store struct {
 
 	copies     copies
 	increments increments
+	history    history
 	leftovers  leftovers
 	warm       warmCaches
 
@@ -171,6 +174,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
+	s.history.maxBytes = o.HistoryBytes
 	s.useSpace(*o)
 	if s.random = rand.Uint64N; o.Lockstep != nil {
 		s.random = o.Lockstep
@@ -224,7 +228,7 @@ func (s *Store) open(o Options) error {
 	s.scheduler.Done()
 	s.lockstep = o.Lockstep != nil
 	s.keepLockstep()
-	if err := s.loadIncrements(); err != nil {
+	if err := cmp.Or(s.loadIncrements(), s.loadHistory()); err != nil {
 		return err
 	}
 	id, _, restoring, err := s.readProgress(restoreKey)

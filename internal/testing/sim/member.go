@@ -93,6 +93,7 @@ func (m *member) config() replica.Config {
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert, Reloads: m.s.setup.reloads && m.id.Index == 1,
+		AuditsDeltas: true,
 		Secret:       m.secret(),
 		Observer:     m,
 		Event:        m.event,

@@ -127,5 +127,6 @@ func smallTuning() replica.Tuning {
 	t := replica.DefaultTuning()
 	t.CacheBytes, t.BlockCacheBytes, t.SegmentBytes, t.Direct = 4<<20, 1<<20, 32<<10, false
 	t.CheckpointBytes, t.KeepLogBytes, t.PageBytes = 1<<20, 256<<10, 32<<10
+	t.HistoryBytes = min(t.HistoryBytes, 4<<20)
 	return t
 }

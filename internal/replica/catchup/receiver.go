@@ -1,0 +1,145 @@
+package catchup
+
+import (
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/store"
+)
+
+// A Receiver looks for a peer that offers a newer state, and fetches that (fetching.go).
+type Receiver struct {
+	Self      grid.NodeID
+	Replicas  int
+	Store     *store.Store
+	World     world.World
+	Lane      world.Lane // on which its methods are called
+	Limits    *limits.CatchUp
+	PageBytes int
+	// Offered must be answered with Fetch or Decline.
+	Offered func(Offer)
+	// Cached is called when the cache has grown.
+	Cached func()
+	Event  func(name string)
+
+	stage   stage
+	peer    int    // that is asked, or is next to be
+	nonce   uint64 // of this attempt, with this peer
+	ask     Ask
+	askedAt time.Duration
+	heardAt time.Duration
+
+	refusals  int // since the last rest
+	restUntil time.Duration
+
+	fetching *fetching
+}
+
+type stage uint8
+
+const (
+	idle    stage = iota
+	asking        // a peer
+	offered       // the owner has yet to answer
+	taking        // the offer
+)
+
+// Seek is called at each tick for as long as the follower is behind, with how long its backlog would take to run.
+func (r *Receiver) Seek(ask Ask, backlog time.Duration) {
+	now := r.World.Elapsed()
+	history, err := r.Store.History()
+	if r.stage > asking || now < r.restUntil || err != nil || r.Store.Pinned() { // a backup or a peer would lose what it is reading
+		return
+	}
+	ask.oldest, ask.saved = history[0], history[len(history)-1]
+	ask.wholeBytes = int64(backlog.Seconds() * float64(r.Limits.WholeRate.Use()))
+	r.ask = ask
+	switch {
+	case r.stage == idle:
+		r.begin()
+	case r.Limits.Silence.Reached(now-r.heardAt-r.roundTrips()) || r.Limits.Patience.Reached(now-r.askedAt):
+		r.turn()
+	default:
+		r.send(grid.Urgent, frame(kindAsk, r.nonce, r.ask.encode()))
+	}
+}
+
+func (r *Receiver) node() grid.NodeID {
+	return grid.NodeID{Group: r.Self.Group, Index: uint16((int(r.Self.Index) + 1 + r.peer%(r.Replicas-1)) % r.Replicas)}
+}
+
+func (r *Receiver) roundTrips() time.Duration {
+	return min(2*r.World.RoundTrip(r.node()), r.Limits.Patience.Get()/2)
+}
+
+func (r *Receiver) send(channel grid.Channel, frame []byte) { r.World.Send(r.node(), channel, frame) }
+
+func (r *Receiver) begin() {
+	now := r.World.Elapsed()
+	r.stage, r.nonce, r.askedAt, r.heardAt = asking, r.World.Random(), now, now
+	r.send(grid.Urgent, frame(kindAsk, r.nonce, r.ask.encode()))
+}
+
+// end lets the peer go.
+func (r *Receiver) end() {
+	r.send(grid.Urgent, frame(kindEnd, r.nonce))
+	r.stage = idle
+}
+
+// turn asks the next peer, or rests once all have been asked.
+func (r *Receiver) turn() {
+	r.end()
+	r.peer++
+	if r.refusals++; r.refusals < r.Replicas-1 {
+		r.begin()
+	} else {
+		r.refusals, r.restUntil = 0, r.World.Elapsed()+r.Limits.Silence.Get()
+	}
+}
+
+// Receive takes a message for a receiver.
+func (r *Receiver) Receive(from grid.NodeID, m Message) {
+	switch {
+	case r.stage == idle || from != r.node() || m.nonce != r.nonce:
+	case r.stage == taking:
+		r.fetching.receive(m)
+	case r.stage != asking:
+	case m.kind == kindRefusal:
+		r.turn()
+	case m.kind == kindSoon:
+		r.heardAt = r.World.Elapsed()
+	case m.kind == kindOffer:
+		if offer, valid := decodeOffer(m.body); valid {
+			r.consider(offer)
+		}
+	}
+}
+
+func (r *Receiver) consider(offer Offer) {
+	for _, space := range offer.lacking {
+		if own, err := r.Store.Arrived(space); err != nil || own.Done {
+			r.Event("delta declined for the sake of a copy")
+			r.turn()
+			return
+		}
+	}
+	r.stage, r.refusals = offered, 0
+	r.Offered(offer)
+}
+
+// Decline answers an offer.
+func (r *Receiver) Decline() {
+	if r.stage == offered {
+		r.end()
+		r.restUntil = r.World.Elapsed() + r.Limits.Silence.Get()
+	}
+}
+
+// Close abandons a fetch, without a word to its owner, on Lane or after that has stopped.
+func (r *Receiver) Close() {
+	if f := r.fetching; f != nil {
+		f.close()
+	}
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/catchup"
+	"meridian/internal/storage/diskspace"
+	"meridian/internal/storage/store"
+)
+
+// deltas joins package catchup to the replica. It belongs to the control lane.
+type deltas struct {
+	r        *Replica
+	gauge    catchup.Gauge
+	sender   *catchup.Sender
+	receiver *catchup.Receiver // on the puller's lane
+
+	backlog time.Duration // at the last tick, or 0 if that was no reason to catch up
+	saved   []savedAt     // the checkpoints that the store's history may have, oldest first
+
+	// From when an offer is taken until the machine runs again:
+	taking    bool
+	takenAt   time.Duration
+	installed bool
+}
+
+type savedAt struct {
+	index uint64
+	at    time.Duration
+}
+
+func newDeltas(r *Replica) *deltas {
+	l := &r.cfg.Limits.CatchUp
+	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}}
+	d.sender = &catchup.Sender{Store: r.store, World: r.world, Lane: r.server.Lane, Limits: l, NeedCheckpoint: r.applier.needCheckpoint, Audits: r.cfg.AuditsDeltas}
+	d.receiver = &catchup.Receiver{
+		Self: r.cfg.Self, Replicas: r.cfg.Replicas, Store: r.store, World: r.world, Lane: r.pull, Limits: l, PageBytes: r.cfg.PageBytes,
+		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event,
+	}
+	return d
+}
+
+func (d *deltas) tick() {
+	r, s, now := d.r, &d.r.state, d.r.world.Elapsed()
+	if d.backlog = 0; s.restoring {
+		return
+	}
+	if d.taking {
+		d.taking = false
+		d.gauge.Ended(now, d.takenAt, d.installed)
+	}
+	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
+	if lag != 0 && d.mayTakePart() {
+		d.backlog = backlog
+		ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: max(r.node.Stable(), s.fed+1)}
+		d.receiver.Lane.Do(func() { d.receiver.Seek(ask, backlog) })
+	}
+}
+
+// mayTakePart is true of a follower with a state and a disk that are in order.
+func (d *deltas) mayTakePart() bool {
+	r := d.r
+	_, differing := r.state.inquiry.differing()
+	return r.cfg.HistoryBytes > 0 && r.cfg.Replicas > 2 && r.leader == nil && r.known.Known && !r.leaving &&
+		r.fit() && r.state.halted == nil && len(differing) == 0 && !r.space.Usage().Low()
+}
+
+// forgetHistory is called every second.
+func (d *deltas) forgetHistory() {
+	r, now := d.r, d.r.world.Elapsed()
+	if n := len(d.saved); n == 0 || d.saved[n-1].index < r.state.checkpoint {
+		d.saved = append(d.saved, savedAt{r.state.checkpoint, now})
+	}
+	for len(d.saved) > 1 && r.cfg.Limits.CatchUp.Memory.Reached(now-d.saved[1].at) {
+		d.saved = d.saved[1:]
+	}
+	var upTo uint64
+	if r.cfg.Limits.CatchUp.Memory.Reached(now - d.saved[0].at) {
+		upTo = d.saved[0].index
+	}
+	r.task.Do(func() { r.store.ForgetHistory(upTo) })
+}
+
+func (d *deltas) onOffer(offer catchup.Offer) {
+	r := d.r
+	if d.backlog == 0 || !d.mayTakePart() || offer.Index <= r.state.fed || r.store.Pinned() || r.stopped.Load() {
+		d.receiver.Lane.Do(d.receiver.Decline)
+		return
+	}
+	r.cfg.Log.Info("fetching a peer's changes, in place of running the log", "index", r.state.applied, "theirs", offer.Index, "backlog", d.backlog)
+	r.cfg.Event("delta begun")
+	backlog, began := d.backlog, r.world.Elapsed()
+	d.taking, d.takenAt, d.installed = true, began, false
+	r.recovery.reopenState("state opened after a delta", func(done func()) {
+		d.receiver.Fetch(offer, backlog, func(result catchup.Result) {
+			d.report(result, r.world.Elapsed()-began)
+			r.control.Do(func() { d.installed = result.Err == nil })
+			done()
+		})
+	})
+	r.settle()
+}
+
+// report may be called from any lane.
+func (d *deltas) report(result catchup.Result, took time.Duration) {
+	log := d.r.cfg.Log.With("peer", result.Peer, "mib", result.Bytes>>20, "ms", took.Milliseconds())
+	switch err := result.Err; {
+	case err == nil:
+		d.r.cfg.Event("delta installed")
+		log.Info("installed a peer's changes")
+	case errors.Is(err, store.ErrWrongState):
+		d.r.cfg.Event("wrong state refused")
+		log.Error("a peer's state is wrong, so the log will be run instead", "error", err)
+	default:
+		d.r.cfg.Event("delta given up")
+		log.Warn("could not fetch a peer's changes, so the log will be run instead", "error", err)
+	}
+}
+
+// receive takes a peer's frame, on any goroutine. A page is checked on its own lane.
+func (d *deltas) receive(from grid.NodeID, frame []byte) {
+	if !catchup.ForSender(frame[1:]) {
+		d.receiver.Lane.Do(func() {
+			if m, valid := catchup.Decode(frame[1:]); valid {
+				d.receiver.Receive(from, m)
+			}
+		})
+		return
+	}
+	m, valid := catchup.Decode(frame[1:])
+	if ask, asks := m.Ask(); valid && asks {
+		d.r.control.Do(func() { d.onAsk(from, m, ask) })
+	} else if valid {
+		d.sender.Lane.Do(func() { d.sender.Receive(from, m) })
+	}
+}
+
+// onAsk gathers the sender's facts from the control lane and then the machine lane.
+func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
+	r, a, s := d.r, d.r.applier, &d.r.state
+	isAhead := s.applied >= ask.AtLeast && s.now.Sub(ask.Now) >= ask.Lag
+	if !d.mayTakePart() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
+		d.sender.Refuse(from, m)
+		return
+	}
+	facts := catchup.Facts{Stable: r.node.Stable(), StateBytes: r.disk.storedBytes}
+	a.lane.Do(func() {
+		if a.machine == nil {
+			d.sender.Refuse(from, m)
+			return
+		}
+		facts.Index, facts.Saved, facts.Takeovers = a.machine.Index(), a.saved, a.tasks.Reached
+		if a.host != nil {
+			facts.Spared, facts.Lacking = a.host.CopySpaces()
+			facts.Spared = slices.AppendSeq(facts.Spared, maps.Values(a.tasks.Kept))
+		}
+		d.sender.Lane.Do(func() { d.sender.Asked(from, m, facts) })
+	})
+}

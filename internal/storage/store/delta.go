@@ -1,0 +1,326 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meridian/internal/protocol/wire"
+)
+
+// A delta takes a peer's store from an older checkpoint to a snapshot of this one. The peer describes what it has in an outline
+// (outline.go), and installs the delta in one step (install.go). Its pages have the saved state, and then for each space a heading,
+// which says how that space is sent:
+//
+//   - Not at all, if both stores claim the same total for it, or if neither's history has any key of it.
+//   - As the keys that the history has, if both claim a total. The peer can then check the result.
+//   - Otherwise whole.
+//
+// So where a history is wrong or incomplete, a service's space doesn't add up, and is sent again whole.
+//
+// Replicas cut checkpoints at different entries. A key that is made and deleted between two of ours is in none of our tables, but
+// may be in the peer's checkpoint. Keeping such deletions would slow every call. Instead the outline lists the keys that the peer
+// has written since the checkpoint of ours from which the delta starts, and we send those that differ.
+
+// A treatment is the value of a space's heading.
+type treatment byte
+
+const (
+	unchanged treatment = iota
+	patched
+	replaced
+	replacedByCopy // it has the record of an ingest
+)
+
+// heading comes before all keys of a space, and is never stored.
+func heading(sp SpaceID) []byte { return arrivalKey(sp)[:dataPrefixBytes-1] }
+
+func cutHeading(key []byte) (SpaceID, bool) {
+	if len(key) != dataPrefixBytes-1 || key[0] != tagSpaces {
+		return 0, false
+	}
+	return SpaceID(be.Uint64(key[1:])), true
+}
+
+// A Delta reads the pages of a delta. One lane at a time may use it.
+type Delta struct {
+	snapshot *Snapshot
+	spared   []SpaceID
+	totals   map[SpaceID]Sum
+	patches  bool // the history reaches back far enough
+	runs     []run
+	changes  *merger // of those, or nil
+	next     []byte  // the key up to which that has been read
+}
+
+// Delta begins one for a peer whose outline is as of our checkpoint since, or as of none for 0. The spared spaces, which are in
+// order, are left out. It returns [ErrForgotten] if the history doesn't reach back to that checkpoint.
+func (p *Snapshot) Delta(since uint64, spared []SpaceID) (d *Delta, err error) {
+	d = &Delta{snapshot: p, spared: spared, patches: since != 0}
+	if d.patches {
+		if d.runs, err = p.store.changesBetween(since, p.index); err != nil {
+			return nil, err
+		}
+	}
+	if d.totals, err = p.totals(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (p *Snapshot) totals() (map[SpaceID]Sum, error) {
+	totals := map[SpaceID]Sum{}
+	return totals, p.read(func(it *pebble.Iterator) {
+		it.SetBounds(totalsRange.Start, totalsRange.End)
+		for ok := it.First(); ok; ok = it.Next() {
+			if sp, is := cutTotalKey(it.Key()); is {
+				totals[sp] = decodeSum(it.Value())
+			}
+		}
+	})
+}
+
+// Close releases the history's files, but not the snapshot.
+func (d *Delta) Close() {
+	if d.changes != nil {
+		d.changes.close()
+		d.changes = nil
+	}
+}
+
+// A deltaPage is a page that is being filled.
+type deltaPage struct {
+	Page
+	from, end []byte
+	maxBytes  int
+	outline   []byte // what is left of it
+}
+
+func (p *deltaPage) put(key, value []byte, present bool) bool {
+	return p.add(key, value, present, p.maxBytes)
+}
+
+// ReadPage returns the page that starts at a key, which is nil for the first. The outline is what [Install.Outline] gave
+// for that key or an earlier one, and the page ends where that does at the latest.
+func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) {
+	if d.changes == nil || !bytes.Equal(from, d.next) {
+		d.Close()
+		d.changes = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange)
+	}
+	p := deltaPage{from: maxKey(from, savedKey), end: sharedRange.End, maxBytes: maxBytes, outline: outline.Pairs}
+	if p.Index = d.snapshot.index; outline.Next != nil {
+		p.end = outline.Next
+	}
+	if !contains(sharedRange, p.from) || bytes.Compare(p.from, p.end) >= 0 {
+		return Page{}, fmt.Errorf("%w: no page starts at that key", ErrBadPage)
+	}
+	var failure error
+	err := d.snapshot.read(func(it *pebble.Iterator) { failure = d.fill(it, &p) })
+	if err = cmp.Or(err, failure); err != nil {
+		d.Close()
+		return Page{}, err
+	}
+	if p.Next == nil {
+		p.Next = bytes.Clone(outline.Next)
+	}
+	d.next = p.Next
+	return p.Page, nil
+}
+
+func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
+	p.putAll(it, savedRange)
+	sp, more := spaceOfKey(p.from) // even if it has no key left, it may have deletions
+	if !more && it.Error() == nil {
+		sp, more = firstSpace(it, maxKey(p.from, savedRange.End))
+	}
+	for more && p.Next == nil && bytes.Compare(heading(sp), p.end) < 0 {
+		how, err := d.treat(it, p, sp)
+		if err != nil || it.Error() != nil {
+			return err
+		}
+		if !p.inside(sp) && !p.put(heading(sp), []byte{byte(how)}, true) {
+			return nil
+		}
+		switch how {
+		case patched:
+			err = d.putChanges(it, p, sp)
+		case replaced, replacedByCopy:
+			p.putAll(it, spaceRange(sp))
+		}
+		if err != nil || it.Error() != nil {
+			return err
+		}
+		sp, more = firstSpace(it, spaceRange(sp).End)
+	}
+	return nil
+}
+
+// firstSpace returns the first that has a key from this one on.
+func firstSpace(it *pebble.Iterator, from []byte) (SpaceID, bool) {
+	if it.SetBounds(from, sharedRange.End); !it.First() {
+		return 0, false
+	}
+	return spaceOfKey(it.Key())
+}
+
+// inside reports whether the page starts after a space's heading.
+func (p *deltaPage) inside(sp SpaceID) bool { return bytes.Compare(p.from, heading(sp)) > 0 }
+
+// within returns the part of a range that the page may have.
+func (p *deltaPage) within(r pebble.KeyRange) (part pebble.KeyRange, any bool) {
+	part = pebble.KeyRange{Start: maxKey(r.Start, p.from), End: minKey(r.End, p.end)}
+	return part, bytes.Compare(part.Start, part.End) < 0
+}
+
+func (p *deltaPage) putAll(it *pebble.Iterator, r pebble.KeyRange) {
+	if r, any := p.within(r); any {
+		it.SetBounds(r.Start, r.End)
+		for ok := it.First(); ok && p.put(it.Key(), it.Value(), true); {
+			ok = it.Next()
+		}
+	}
+}
+
+// outlined passes over the outline's pairs that are below a key, and returns the next.
+func (p *deltaPage) outlined(from []byte) (key, value []byte, ok bool) {
+	for {
+		key, value, rest, ok := cutPair(p.outline)
+		if !ok || bytes.Compare(key, from) >= 0 {
+			return key, value, ok
+		}
+		p.outline = rest
+	}
+}
+
+// treat decides how a space is sent. It gives the same answer for each of the space's pages.
+func (d *Delta) treat(it *pebble.Iterator, p *deltaPage, sp SpaceID) (treatment, error) {
+	if _, spared := slices.BinarySearch(d.spared, sp); spared {
+		return unchanged, nil
+	}
+	keys := spaceRange(sp)
+	if it.SetBounds(keys.Start, keys.End); it.First() && bytes.Equal(it.Key(), keys.Start) {
+		return replacedByCopy, nil
+	}
+	key, claim, ok := p.outlined(heading(sp))
+	if it.Error() != nil || !ok || !bytes.Equal(key, heading(sp)) {
+		return replaced, nil
+	}
+	total, hasTotal := d.totals[sp]
+	switch peerHasTotal := len(claim) > 0; {
+	case peerHasTotal && hasTotal && decodeSum(claim) == total:
+		return unchanged, nil
+	case peerHasTotal && hasTotal && d.patches && !hasHoles(it, sp): // a merge doesn't see the deletions of ranges
+		return patched, nil
+	case !peerHasTotal && !hasTotal && d.patches && !p.inside(sp):
+		if touched, err := d.changes.touches(sp); err != nil || !touched {
+			return unchanged, forgotten(err)
+		}
+	}
+	return replaced, nil
+}
+
+func forgotten(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrForgotten, err)
+	}
+	return nil
+}
+
+// touches reports whether the runs have any key of a space. Spaces must be asked for in order.
+func (m *merger) touches(sp SpaceID) (bool, error) {
+	keys := spaceRange(sp)
+	c, err := m.seek(keys.Start)
+	return c != nil && contains(keys, c.key), err
+}
+
+// putChanges adds a space's keys that are in the history, and those of the outline that the peer has wrong.
+func (d *Delta) putChanges(it *pebble.Iterator, p *deltaPage, sp SpaceID) error {
+	keys, any := p.within(dataRange(sp, nil))
+	if !any {
+		return nil
+	}
+	it.SetBounds(keys.Start, keys.End)
+	ours := walker{it: it}
+	p.outlined(keys.Start)
+	// compareUpTo deals with the outline's keys up to one that the history has, and reports whether the page has room left.
+	compareUpTo := func(changed []byte) bool {
+		for {
+			key, digest, rest, ok := cutPair(p.outline)
+			order := bytes.Compare(key, changed)
+			if !ok || order > 0 {
+				return true
+			}
+			if order < 0 {
+				value, present := ours.get(key)
+				if it.Error() != nil || !bytes.Equal(digest, digestOf(value, present)) && !p.put(key, value, present) {
+					return false
+				}
+			}
+			p.outline = rest
+		}
+	}
+	if _, err := d.changes.seek(keys.Start); err != nil {
+		return forgotten(err)
+	}
+	err := d.changes.each(func(key, value []byte, present bool) bool {
+		return bytes.Compare(key, keys.End) < 0 && compareUpTo(key) && p.put(key, value, present)
+	})
+	if err == nil && p.Next == nil && it.Error() == nil {
+		compareUpTo(keys.End)
+	}
+	return forgotten(err)
+}
+
+// digestOf is what an outline says of a key.
+func digestOf(value []byte, present bool) []byte {
+	if !present {
+		return nil
+	}
+	return wire.Fixed(nil, SumOf(nil, value).Digest)
+}
+
+// A walker looks up keys in ascending order.
+type walker struct {
+	it      *pebble.Iterator
+	started bool
+}
+
+// nearSteps is how many keys a walker steps over before it seeks, which costs about as much.
+const nearSteps = 12
+
+// reach goes to the first key that isn't below this one, and reports whether there is any.
+func (w *walker) reach(key []byte) bool {
+	for steps := 0; w.started && steps < nearSteps; steps++ {
+		if !w.it.Valid() || bytes.Compare(w.it.Key(), key) >= 0 {
+			return w.it.Valid()
+		}
+		w.it.Next()
+	}
+	w.started = true
+	return w.it.Error() == nil && w.it.SeekGE(key)
+}
+
+func (w *walker) get(key []byte) (value []byte, present bool) {
+	if w.reach(key) && bytes.Equal(w.it.Key(), key) {
+		return w.it.Value(), true
+	}
+	return nil, false
+}
+
+// SumOfAll adds up everything but some spaces, which are in order. It reads the whole store, so it is for tests.
+func (p *Snapshot) SumOfAll(except []SpaceID) (sum Sum, err error) {
+	err = p.read(func(it *pebble.Iterator) {
+		it.SetBounds(sharedRange.Start, sharedRange.End)
+		for ok := it.First(); ok; ok = it.Next() {
+			sp, inSpace := spaceOfKey(it.Key())
+			_, excepted := slices.BinarySearch(except, sp)
+			if !inSpace || !excepted && !bytes.Equal(it.Key(), holesKey(sp)) {
+				sum = sum.Plus(SumOf(it.Key(), it.Value()))
+			}
+		}
+	})
+	return sum, err
+}

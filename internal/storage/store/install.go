@@ -1,0 +1,344 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A Plan says how a delta is to be made.
+type Plan struct {
+	// Since is the peer's checkpoint from which it starts, or 0 if spaces that differ are to be sent whole.
+	// Our own history must reach back to that index.
+	Since uint64
+	// Spared lists, in order, the copies that each replica keeps as it has them.
+	Spared []SpaceID
+	// Whole lists the spaces that did not add up in an earlier attempt.
+	Whole []SpaceID
+	// SmallBytes is the size up to which a space without a total is sent whole, even if it seems not to have changed.
+	SmallBytes int
+}
+
+// An Install writes a peer's delta (delta.go) into tables beside the store's own, and then ingests them all at once. So after a
+// crash the disk has either its old checkpoint or the peer's. It also fills the cache. One lane at a time may use it.
+type Install struct {
+	store     *Store
+	era       uint64
+	old       *Snapshot
+	oldTotals map[SpaceID]Sum
+	spaces    []oldSpace // that the pages have yet to pass
+	spared    []SpaceID
+	outline   outline
+
+	next   []byte
+	done   bool
+	landed bool
+	index  uint64          // of the new checkpoint
+	totals map[SpaceID]Sum // that it claims, of the spaces that have yet to end
+	space  *newSpace       // that the pages have reached, or nil
+	wrong  []SpaceID       // that were patched, and don't add up
+
+	tables                 []*table // the first has the saved state
+	stretch                stretch
+	copies, owned, dropped []SpaceID
+}
+
+type oldSpace struct {
+	id     SpaceID
+	isCopy bool
+}
+
+type newSpace struct {
+	id       SpaceID
+	how      treatment
+	hasTotal bool
+	apart    bool // it is or was a copy, so it shares no table
+	sum      Sum
+	passed   []byte // the old keys below this one have been dealt with
+	warm     []byte // pairs for the cache
+}
+
+// Install begins one. It forgets all that has been written since the last checkpoint, and supersedes every snapshot and ingest.
+// The machine lane must be stopped until [Install.Close], and must then start again from whichever checkpoint the disk has.
+func (s *Store) Install(plan Plan) (in *Install, err error) {
+	if err := s.Rewind(); err != nil {
+		return nil, err
+	}
+	in = &Install{store: s, spared: plan.Spared, totals: map[SpaceID]Sum{}}
+	in.tables = []*table{s.newTable(CategoryIngest), s.newTable(CategoryIngest)}
+	if in.old, err = s.pin(totalsRange, false); err != nil {
+		return nil, err
+	}
+	in.era = in.old.era
+	if in.oldTotals, err = in.old.totals(); err == nil {
+		err = in.describe(plan)
+	}
+	if err != nil {
+		in.old.Close()
+		return nil, err
+	}
+	return in, nil
+}
+
+// Next returns the key at which the next page must start, and whether the last has come.
+func (in *Install) Next() (key []byte, done bool) { return in.next, in.done }
+
+// Wrong returns the spaces whose changes have not led to their totals. Unless there are none, the delta must be fetched again.
+func (in *Install) Wrong() []SpaceID { return in.wrong }
+
+// Add takes the next page. After an error the install can only be closed. [ErrWrongState] means that the peer's own
+// pairs don't add up.
+func (in *Install) Add(page Page) error {
+	s := in.store
+	if err := s.enterEra(in.era); err != nil {
+		return err
+	}
+	defer s.leave()
+	if in.done || page.Next != nil && bytes.Compare(page.Next, in.next) <= 0 {
+		return fmt.Errorf("%w: it is out of order", ErrBadPage)
+	}
+	var failure error
+	err := in.old.read(func(it *pebble.Iterator) {
+		it.SetBounds(sharedRange.Start, sharedRange.End)
+		old := &walker{it: it}
+		failure = eachInOrder(page.Pairs, func(key, value []byte, present bool) error {
+			if !contains(sharedRange, key) || bytes.Compare(key, in.next) < 0 || !below(key, page.Next) {
+				return fmt.Errorf("%w: a key is out of range", ErrBadPage)
+			}
+			return cmp.Or(in.take(old, key, value, present), it.Error())
+		})
+		if failure == nil && page.Next == nil {
+			failure = in.end(old)
+		}
+	})
+	if in.space != nil {
+		in.warmCache()
+	}
+	if err = cmp.Or(err, failure); err == nil {
+		in.next, in.done = bytes.Clone(page.Next), page.Next == nil
+	}
+	for _, t := range in.tables {
+		err = cmp.Or(err, t.err)
+	}
+	return err
+}
+
+func (in *Install) take(old *walker, key, value []byte, present bool) (err error) {
+	if contains(savedRange, key) {
+		if sp, is := cutTotalKey(key); is {
+			in.totals[sp] = decodeSum(value)
+		} else if bytes.Equal(key, savedKey) {
+			in.index, _, err = decodeSaved(value)
+		}
+		in.tables[0].set(key, value)
+		return err
+	}
+	if sp, is := cutHeading(key); is && len(value) == 1 && treatment(value[0]) <= replacedByCopy {
+		return in.beginSpace(old, sp, treatment(value[0]))
+	}
+	sp, _ := spaceOfKey(key)
+	c := in.space
+	if c == nil || c.id != sp || c.how == unchanged || !contains(spaceRange(sp), key) || !present && c.how != patched {
+		return fmt.Errorf("%w: a key doesn't follow its heading", ErrBadPage)
+	}
+	if c.how != patched {
+		in.deleteOldKeys(old, key)
+		c.passed = append(append(c.passed[:0], key...), 0)
+	}
+	oldValue, wasPresent := old.get(key)
+	// A space without a total is written even where it is the same, so that our own history shows it as changed.
+	if same := present == wasPresent && bytes.Equal(value, oldValue); !same || !c.hasTotal {
+		in.write(key, value, present)
+	}
+	if !c.hasTotal || key[dataPrefixBytes-1] != inSpaceData {
+		return nil
+	}
+	key = key[dataPrefixBytes:]
+	if wasPresent && c.how == patched {
+		c.sum = c.sum.Minus(SumOf(key, oldValue))
+	}
+	if present {
+		c.sum, c.warm = c.sum.Plus(SumOf(key, value)), AppendPair(c.warm, key, value)
+	}
+	return nil
+}
+
+func (in *Install) write(key, value []byte, present bool) {
+	if t := in.tableFor(key); present {
+		t.set(key, value)
+	} else {
+		t.delete(key)
+	}
+}
+
+func (in *Install) tableFor(key []byte) *table {
+	if t := in.tables[len(in.tables)-1]; t.bytes >= in.store.ingestBytes || in.stretch.endsTable(t, key) {
+		in.nextTable()
+	}
+	return in.tables[len(in.tables)-1]
+}
+
+func (in *Install) nextTable() {
+	if t := in.tables[len(in.tables)-1]; hasFile(t) {
+		_ = t.finish() // the table keeps its error
+		in.tables, in.stretch = append(in.tables, in.store.newTable(CategoryIngest)), stretch{}
+	}
+}
+
+// deleteOldKeys deletes the present space's keys up to one. The deletion of a range would be cheaper, but bulk reads would not see it.
+func (in *Install) deleteOldKeys(old *walker, upTo []byte) {
+	c := in.space
+	for ok := old.reach(c.passed); ok && bytes.Compare(old.it.Key(), upTo) < 0; ok = old.it.Next() {
+		if !bytes.Equal(old.it.Key(), holesKey(c.id)) {
+			in.write(old.it.Key(), nil, false)
+		}
+	}
+}
+
+func (in *Install) warmCache() {
+	if c := in.space; len(c.warm) > 0 {
+		in.store.Warm(c.id, c.warm)
+		c.warm = c.warm[:0]
+	}
+}
+
+func (in *Install) beginSpace(old *walker, sp SpaceID, how treatment) error {
+	if err := in.endSpace(old); err != nil {
+		return err
+	}
+	for len(in.spaces) > 0 && in.spaces[0].id < sp {
+		in.dropSpace(old)
+	}
+	wasCopy := false
+	if len(in.spaces) > 0 && in.spaces[0].id == sp {
+		wasCopy, in.spaces = in.spaces[0].isCopy, in.spaces[1:]
+	}
+	c := &newSpace{id: sp, how: how, passed: arrivalKey(sp), apart: how == replacedByCopy || how == replaced && wasCopy}
+	_, c.hasTotal = in.totals[sp]
+	switch how {
+	case unchanged, patched:
+		c.sum = in.oldTotals[sp]
+	case replacedByCopy:
+		in.copies = append(in.copies, sp)
+	case replaced:
+		in.owned = append(in.owned, sp)
+	}
+	if how == patched && !c.hasTotal {
+		return fmt.Errorf("%w: a patch can't be checked", ErrBadPage)
+	}
+	if in.space = c; c.apart {
+		in.nextTable()
+	}
+	return nil
+}
+
+func (in *Install) endSpace(old *walker) error {
+	c := in.space
+	if c == nil {
+		return nil
+	}
+	if c.how >= replaced {
+		in.deleteOldKeys(old, spaceRange(c.id).End)
+	}
+	if in.warmCache(); c.apart {
+		in.nextTable()
+	}
+	total := in.totals[c.id]
+	delete(in.totals, c.id)
+	switch in.space = nil; {
+	case !c.hasTotal || c.sum == total:
+	case c.how == patched:
+		in.wrong = append(in.wrong, c.id)
+	default:
+		return fmt.Errorf("%w: space %x has %+v, not %+v", ErrWrongState, c.id, c.sum, total)
+	}
+	return nil
+}
+
+// dropSpace deals with the next of our spaces, of which the peer has no key.
+func (in *Install) dropSpace(old *walker) {
+	gone := in.spaces[0]
+	in.spaces = in.spaces[1:]
+	_, spared := slices.BinarySearch(in.spared, gone.id)
+	_, wasService := in.oldTotals[gone.id]
+	switch keys := spaceRange(gone.id); {
+	case spared:
+	case gone.isCopy || wasService:
+		in.tableFor(keys.Start).deleteRange(keys)
+		if in.dropped = append(in.dropped, gone.id); gone.isCopy {
+			in.copies = append(in.copies, gone.id) // it may be fetched again, so its name must stay until it is cut out
+		}
+	default: // it may only be empty for now
+		in.space = &newSpace{id: gone.id, passed: keys.Start}
+		in.deleteOldKeys(old, keys.End)
+		in.space = nil
+	}
+}
+
+func (in *Install) end(old *walker) error {
+	if err := in.endSpace(old); err != nil {
+		return err
+	}
+	for len(in.spaces) > 0 {
+		in.dropSpace(old)
+	}
+	for _, sp := range slices.Sorted(maps.Keys(in.totals)) {
+		if in.totals[sp] != (Sum{}) {
+			return fmt.Errorf("%w: space %x is missing", ErrWrongState, sp)
+		}
+	}
+	if in.index <= in.old.index {
+		return fmt.Errorf("%w: its checkpoint is no later than ours", ErrBadPage)
+	}
+	return nil
+}
+
+// Land makes the peer's checkpoint the store's, in one durable step. After an error the store has its old one, unless it has failed.
+func (in *Install) Land() error {
+	s := in.store
+	if !in.done || len(in.wrong) > 0 {
+		panic("store: an install is landed that is unfinished, or wrong")
+	}
+	if err := s.enterEra(in.era); err != nil {
+		return err
+	}
+	defer s.leave()
+	in.old.Close()
+	for _, t := range in.tables {
+		if err := t.finish(); err != nil {
+			return err
+		}
+	}
+	if err := s.fail(s.keepIncrements(nil, nil)); err != nil { // they would have a gap
+		return err
+	}
+	if err := s.listCopies(CategoryIngest, in.copies...); err != nil {
+		return errors.Join(err, s.fail(s.reviewCopies()))
+	}
+	if err := s.ingestCheckpoint(in.index, func() error { return s.unlistCopies(in.owned) }, in.tables); err != nil {
+		return s.fail(err)
+	}
+	in.landed = true
+	services := slices.DeleteFunc(slices.Clone(in.dropped), s.copies.has)
+	defer s.compactions.retry(len(in.dropped) > 0)
+	return s.fail(errors.Join(s.eraseCopies(in.dropped), s.reclaim(services)))
+}
+
+// Close ends an install. Unless that has landed, it deletes its tables and empties the cache.
+func (in *Install) Close() {
+	in.old.Close()
+	for _, t := range in.tables {
+		t.discard()
+	}
+	if !in.landed {
+		_ = in.store.Rewind() // it fails only with the store
+	}
+}
+
+// Pinned reports whether something is reading a snapshot, which an install would close. Any lane may ask.
+func (s *Store) Pinned() bool { return s.compactions.images.Load() > 0 }
