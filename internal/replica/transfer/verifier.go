@@ -17,7 +17,7 @@ import (
 // A Verifier reads copies back from the replica's own disk, and compares them with the sums that their sources
 // claim for them. That checks the whole path: the source's checkpoints, every page, the ingests and the changes.
 //
-// A large copy has been read back while it was fetched (store/readback.go). Then only the keys that have changed since are read.
+// A large copy has been summed while it was written (store/keptsum.go). Then only the keys that have changed since are read.
 type Verifier struct {
 	Store     *store.Store
 	Lane      world.Lane

@@ -16,16 +16,17 @@ import (
 
 	"meridian/internal/platform/process"
 	"meridian/internal/storage/durable"
+	"meridian/internal/storage/sst"
 	"meridian/internal/storage/store"
 )
 
 const (
 	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
 	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
-	tableBufferBytes = 128 << 10
-	// copyBufferBytes is the same for a copy, whose rate follows the calls' waits. It has one buffer on its way at a time,
-	// so with less the disk's latency would be its limit.
-	copyBufferBytes = 512 << 10
+	tableBufferBytes = sst.WriteBytes
+	// A copy, whose rate follows the calls' waits, goes in larger pieces, and has several on their way. With one, the disk's latency would be its limit.
+	copyPieceBytes    = 512 << 10
+	copyInFlightBytes = 4 * copyPieceBytes
 
 	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
 	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
@@ -133,23 +134,16 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if category == store.CategoryCompaction {
 		process.RunInBackground() // Pebble starts a goroutine for each compaction
 	}
-	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
-	buffer := buffersOf(category).Get().(*bufio.Writer)
-	buffer.Reset(out)
-	return &table{File: f, disk: d, category: category, buffer: buffer, pacedAt: time.Now()}, nil
-}
-
-var (
-	tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
-	copyBuffers  = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, copyBufferBytes) }}
-)
-
-func buffersOf(category vfs.DiskWriteCategory) *sync.Pool {
+	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }, piece: tableBufferBytes, inFlight: tableBufferBytes}
 	if category == store.CategoryIngest {
-		return &copyBuffers
+		out.piece, out.inFlight = copyPieceBytes, copyInFlightBytes
 	}
-	return &tableBuffers
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(out)
+	return &table{File: f, disk: d, category: category, out: out, buffer: buffer, pacedAt: time.Now()}, nil
 }
+
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
 
 // A table is a file that is written once, from start to end.
 type table struct {
@@ -157,7 +151,8 @@ type table struct {
 	disk     *disk
 	category vfs.DiskWriteCategory
 	unpaced  int // bytes since pacedAt
-	buffer   *bufio.Writer
+	out      *trickle
+	buffer   *bufio.Writer // before out
 	pacedAt  time.Time
 }
 
@@ -176,7 +171,11 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
 	// space that was never allocated.
 	for chunk := range slices.Chunk(p, t.buffer.Size()) {
-		written, err := t.buffer.Write(chunk)
+		write := t.buffer.Write
+		if t.buffer.Buffered() == 0 && len(chunk) == t.buffer.Size() {
+			write = t.out.Write
+		}
+		written, err := write(chunk)
 		if n += written; err != nil {
 			return n, err
 		}
@@ -199,7 +198,7 @@ func (t *table) Close() error {
 		return fs.ErrClosed
 	}
 	err := errors.Join(t.buffer.Flush(), t.File.Close())
-	buffersOf(t.category).Put(t.buffer)
+	tableBuffers.Put(t.buffer)
 	t.buffer = nil
 	return err
 }
@@ -207,31 +206,28 @@ func (t *table) Close() error {
 // SyncTo has nothing to add to what the trickle does.
 func (t *table) SyncTo(int64) (fullSync bool, err error) { return false, nil }
 
-// A trickle keeps at most one buffer of a file on its way to the disk, so a log's flush never queues behind more
-// than that from each writer. If the last buffer hasn't arrived when the next is ready, the disk is congested, and
-// the writer yields to the others.
+// A trickle keeps only so much of a file on its way to the disk, so a log's flush never queues behind more than that
+// from each writer. If a piece must wait for room, the disk is congested, and the writer yields to the others.
 type trickle struct {
-	file    vfs.File
-	yield   func() time.Duration
-	written int64
+	file             vfs.File
+	yield            func() time.Duration
+	piece, inFlight  int64
+	written, started int64
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
-	for chunk := range slices.Chunk(p, copyBufferBytes) {
-		began := time.Now()
-		if err := writeBack(t.file, t.written); err != nil {
-			return n, err
-		}
-		if waited := time.Since(began); waited > uncongestedWait {
-			time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
-		}
-		written, err := t.file.Write(chunk)
-		if n, t.written = n+written, t.written+int64(written); err != nil {
-			return n, err
-		}
-		if err := writeBack(t.file, t.written); err != nil {
-			return n, err
-		}
+	n, err = t.file.Write(p)
+	if t.written += int64(n); err != nil || t.written-t.started < t.piece {
+		return n, err
 	}
-	return n, nil
+	began := time.Now()
+	if err := awaitWriteBack(t.file, t.started+t.piece-t.inFlight); err != nil {
+		return n, err
+	}
+	if waited := time.Since(began); waited > uncongestedWait {
+		time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
+	}
+	from := t.started
+	t.started = t.written
+	return n, startWriteBack(t.file, from, t.written)
 }

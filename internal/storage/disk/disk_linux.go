@@ -8,13 +8,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writeBack waits for the part of a file that is on its way to the disk, and starts the rest up to a length. It makes
-// nothing durable. The file's own SyncTo does that only on ext4, and is a full flush anywhere else.
-func writeBack(file vfs.File, length int64) error {
-	if length == 0 { // which would mean the whole file
+// startWriteBack sends a part of a file on its way to the disk. It makes nothing durable. The file's own SyncTo does
+// that only on ext4, and is a full flush anywhere else.
+func startWriteBack(file vfs.File, from, end int64) error {
+	return syncRange(file, from, end, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// awaitWriteBack waits for what is on its way, of a file up to a length.
+func awaitWriteBack(file vfs.File, length int64) error {
+	return syncRange(file, 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+}
+
+func syncRange(file vfs.File, from, end int64, flags int) error {
+	if end <= from { // a length of 0 would mean the whole file
 		return nil
 	}
-	err := unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	err := unix.SyncFileRange(int(file.Fd()), from, end-from, flags)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writeBack leaves that to the system, which has no call for it that is less than a full flush.
-func writeBack(vfs.File, int64) error { return nil }
+// These leave that to the system, which has no call for it that is less than a full flush.
+func startWriteBack(vfs.File, int64, int64) error { return nil }
+func awaitWriteBack(vfs.File, int64) error        { return nil }
 
 func flushFileSystem(*os.File) error { return syscall.Sync() }

@@ -6,12 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// A table ends with its format's number, which no checksum covers, and Pebble's magic. The store writes only one format.
-const (
-	tableFormat = "\x04\x00\x00\x00"
-	tableMagic  = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
+	"meridian/internal/storage/sst"
 )
 
 var errTableFormat = fmt.Errorf("a table names a format that is never written: %w", pebble.ErrCorruption)
@@ -22,8 +18,8 @@ type footedFile struct{ vfs.File }
 
 func (f footedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	rest, magic := bytes.CutSuffix(p[:n], []byte(tableMagic))
-	if !magic || len(rest) < len(tableFormat) || bytes.HasSuffix(rest, []byte(tableFormat)) {
+	rest, magic := bytes.CutSuffix(p[:n], []byte(sst.Magic))
+	if !magic || len(rest) < len(sst.Format) || bytes.HasSuffix(rest, []byte(sst.Format)) {
 		return n, err
 	}
 	if info, err := f.Stat(); err != nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/sst"
 )
 
 const footerBytes = 53
@@ -59,7 +61,7 @@ func TestEveryBitOfACopysFooterCostsAtMostThatCopy(t *testing.T) {
 
 // A service chooses its values, and a read may end anywhere in one.
 func TestOnlyTheEndOfAFileIsTakenForAFooter(t *testing.T) {
-	const other = "\x05\x00\x00\x00" + tableMagic
+	const other = "\x05\x00\x00\x00" + sst.Magic
 	fs := vfs.NewMem()
 	must(t, fs.MkdirAll("store", 0o700))
 	writeFile(t, fs, "store/table", []byte(other+other))

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"meridian/internal/storage/durable"
 )
@@ -242,9 +243,14 @@ func (s *Store) runOf(path string) (run, error) {
 		return run{path: path}, err
 	}
 	first := slices.Clone(c.key)
-	last := c.iter.SeekLT(c.end, 0)
+	backward, err := c.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return run{}, err
+	}
+	defer backward.Close()
+	last := backward.SeekLT(c.end, 0)
 	if last == nil {
-		return run{}, cmp.Or(c.iter.Error(), ErrDamaged)
+		return run{}, cmp.Or(backward.Error(), ErrDamaged)
 	}
 	return run{path, pebble.KeyRange{Start: first, End: append(slices.Clone(last.K.UserKey), 0)}}, nil
 }

@@ -79,7 +79,7 @@ type Ingest struct {
 	room     *room
 	cache    *cache // nil unless it is warming one
 	caching  Caching
-	replaced Sum // by the pages that have yet to land
+	unlanded Sum // what the pages that have yet to land add to Progress.Sum
 	changes  []byte
 	key      []byte
 	err      error
@@ -190,7 +190,7 @@ func (in *Ingest) Add(page Page, until uint64) error {
 func (in *Ingest) StartOver() error {
 	return in.do(func() error {
 		in.discardTables()
-		in.progress, in.replaced = Progress{HasSum: in.progress.HasSum}, Sum{}
+		in.progress, in.unlanded = Progress{HasSum: in.progress.HasSum}, Sum{}
 		in.dropCache()
 		in.store.ingesting.Lock()
 		defer in.store.ingesting.Unlock()
@@ -314,7 +314,7 @@ func (in *Ingest) add(page Page, p Progress) error {
 	case in.whole:
 		err = in.landRestore(p)
 	case onePage:
-		err = in.table.finish()
+		err = in.table.end()
 	default:
 		if err = in.closeTables(&p); err == nil && !p.Done {
 			err = in.store.landCopies(in)
@@ -329,6 +329,7 @@ func (in *Ingest) add(page Page, p Progress) error {
 // write adds changes to the tables that have yet to land.
 func (in *Ingest) write(pairs []byte) error {
 	return EachChange(pairs, func(key, value []byte, present bool) error {
+		own := key
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
@@ -343,10 +344,10 @@ func (in *Ingest) write(pairs []byte) error {
 				return err
 			}
 		}
-		if present {
-			in.table.set(key, value)
-		} else {
+		if !present {
 			in.table.delete(key)
+		} else if stored := in.table.set(key, value); in.progress.HasSum {
+			in.unlanded = in.unlanded.Plus(SumOf(own, stored))
 		}
 		return in.table.err
 	})
@@ -394,7 +395,7 @@ func (in *Ingest) separateCopies(key []byte) error {
 func (in *Ingest) nextTable() error {
 	full := in.table
 	in.filled, in.table = append(in.filled, full), in.store.newTable(CategoryIngest)
-	return full.finish()
+	return full.end()
 }
 
 // tables returns those that have yet to land.

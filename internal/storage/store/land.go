@@ -65,17 +65,12 @@ func (s *Store) landCopies(ingests ...*Ingest) error {
 // closeTables ends the tables of a space's copy that are to land, and adds the record of them. That has a table of
 // its own, so that the pairs' table overlaps no earlier one and can go straight to the last level.
 func (in *Ingest) closeTables(p *Progress) error {
-	if p.HasSum {
-		sum, err := in.readBack()
-		if p.Sum = p.Sum.Plus(sum); err != nil {
-			return err
-		}
-	}
+	p.Sum, in.unlanded = p.Sum.Plus(in.unlanded), Sum{}
 	if err := in.nextTable(); err != nil {
 		return err
 	}
 	in.writeRecord(*p)
-	return in.table.finish()
+	return in.table.end()
 }
 
 func (in *Ingest) writeRecord(p Progress) {

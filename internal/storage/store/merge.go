@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
-	"context"
-	"io"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/sst"
 )
 
 // A long scan through one of Pebble's iterators puts every block in the block cache, and so evicts the filters and
@@ -66,7 +64,7 @@ func (m *merger) moved(err error) error {
 		return &tableError{m.cursors[0].path, err}
 	case m.cursors[0].key == nil:
 		heap.Pop(&m.cursors).(*cursor).close()
-	default:
+	case !m.cursors.topStays():
 		heap.Fix(&m.cursors, 0)
 	}
 	return nil
@@ -150,10 +148,9 @@ type cursor struct {
 	key, value []byte
 	present    bool
 
-	tables  *tablePool
-	reader  *sstable.Reader
-	iter    sstable.Iterator
-	buffers block.BufferPool
+	tables *tablePool
+	reader *sstable.Reader
+	iter   *sst.Cursor
 }
 
 func (c *cursor) open(tables *tablePool) (err error) {
@@ -161,53 +158,28 @@ func (c *cursor) open(tables *tablePool) (err error) {
 		return err
 	}
 	c.tables = tables
-	c.buffers.Init(4) // two levels of index, a block of data, and the next
-	c.iter, err = c.reader.NewPointIter(context.Background(), sstable.IterOptions{
-		Upper:                c.end,
-		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
-		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &c.buffers}},
-		ReaderProvider:       sstable.MakeTrivialReaderProvider(c.reader),
-		BlobContext:          sstable.AssertNoBlobHandles,
-	})
-	if err != nil {
+	if c.iter, err = sst.Open(c.reader); err != nil {
 		return err
 	}
 	return c.seek(c.key)
 }
 
-func (c *cursor) seek(key []byte) error {
-	if kv := c.iter.SeekGE(key, 0); kv != nil {
-		return c.take(kv.K, kv.Value)
-	}
-	return c.finish()
-}
+func (c *cursor) seek(key []byte) error { return c.take(c.iter.Seek(key)) }
+func (c *cursor) next() error           { return c.take(c.iter.Next()) }
 
-func (c *cursor) next() error {
-	if kv := c.iter.Next(); kv != nil {
-		return c.take(kv.K, kv.Value)
+func (c *cursor) take(err error) error {
+	if c.key, c.value, c.present = c.iter.Key, c.iter.Value, c.iter.Present; bytes.Compare(c.key, c.end) >= 0 {
+		c.key = nil
 	}
-	return c.finish()
-}
-
-func (c *cursor) take(key sstable.InternalKey, value func([]byte) ([]byte, bool, error)) (err error) {
-	c.key, c.present = key.UserKey, key.Kind() == pebble.InternalKeyKindSet || key.Kind() == pebble.InternalKeyKindSetWithDelete
-	c.value, _, err = value(nil)
 	return err
 }
 
-func (c *cursor) finish() error {
-	c.key = nil
-	return c.iter.Error()
-}
-
-// close has no errors to report: the file was only read.
 func (c *cursor) close() {
 	if c.iter != nil {
-		_ = c.iter.Close()
+		c.iter.Close()
 	}
 	if c.reader != nil {
 		c.tables.put(c.path, c.reader)
-		c.buffers.Release()
 	}
 }
 
@@ -222,45 +194,13 @@ func (h cursorHeap) Less(i, j int) bool {
 	return cmp.Or(bytes.Compare(h[i].key, h[j].key), h[i].age-h[j].age) < 0
 }
 
+// topStays is the usual case, since one table has most of a range's keys.
+func (h cursorHeap) topStays() bool {
+	return (len(h) < 2 || h.Less(0, 1)) && (len(h) < 3 || h.Less(0, 2))
+}
+
 func (h *cursorHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last
-}
-
-const readAheadBytes = 64 << 10
-
-var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
-
-// A readAhead file makes one system call for many blocks, once they are read in order.
-type readAhead struct {
-	vfs.File
-	buffer     *[readAheadBytes]byte
-	start, end int64 // of what the buffer holds
-	next       int64 // the end of the last read
-}
-
-func (f *readAhead) ReadAt(p []byte, offset int64) (int, error) {
-	inOrder, end := offset == f.next, offset+int64(len(p))
-	if f.next = end; offset < f.start || end > f.end {
-		if !inOrder || len(p) > readAheadBytes/4 {
-			return f.File.ReadAt(p, offset)
-		}
-		if f.buffer == nil {
-			f.buffer = readAheadBuffers.Get().(*[readAheadBytes]byte)
-		}
-		n, err := f.File.ReadAt(f.buffer[:], offset)
-		if f.start, f.end = offset, offset+int64(n); n < len(p) {
-			return 0, cmp.Or(err, io.ErrUnexpectedEOF)
-		}
-	}
-	return copy(p, f.buffer[offset-f.start:]), nil
-}
-
-func (f *readAhead) Close() error {
-	if f.buffer != nil {
-		readAheadBuffers.Put(f.buffer)
-		f.buffer, f.start, f.end = nil, 0, 0
-	}
-	return f.File.Close()
 }

@@ -198,7 +198,7 @@ func openTable(fsys vfs.FS, path string, o sstable.ReaderOptions) (*sstable.Read
 	if err != nil {
 		return nil, err
 	}
-	readable, err := sstable.NewSimpleReadable(&readAhead{File: footedFile{f}})
+	readable, err := sstable.NewSimpleReadable(footedFile{f})
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
+
+	"meridian/internal/storage/sst"
 )
 
 // maxUnsorted is how many of a space's changes one scan may have to sort, for each generation.
@@ -193,7 +195,7 @@ func (m *merge) steps() int {
 		return m.counted
 	}
 	stats := m.disk.Stats()
-	return m.counted + stats.ForwardStepCount[pebble.InternalIterCall] + int(stats.InternalStats.BlockBytes/(4*blockBytes))
+	return m.counted + stats.ForwardStepCount[pebble.InternalIterCall] + int(stats.InternalStats.BlockBytes/(4*sst.BlockBytes))
 }
 
 // next returns the next live pair, which is valid until it is called again.

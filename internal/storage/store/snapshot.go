@@ -144,6 +144,17 @@ func (p *Snapshot) ReadPage(from []byte, maxBytes int) (Page, error) {
 		r.Start = from
 	}
 	page := Page{Index: p.index}
+	if sp, own, inData := cutDataKey(from); inData { // a space that fills pages is read past Pebble
+		key := bytes.Clone(from)
+		err := p.scanOn(sp, own, func(own, value []byte) bool {
+			key = append(key[:dataPrefixBytes], own...)
+			return page.add(key, value, true, maxBytes)
+		})
+		if err != nil || page.Next != nil {
+			return page, err
+		}
+		r.Start = spaceRange(sp).End
+	}
 	err := p.read(func(it *pebble.Iterator) {
 		it.SetBounds(r.Start, r.End)
 		for ok := it.First(); ok && page.add(it.Key(), it.Value(), true, maxBytes); {

@@ -112,7 +112,6 @@ type Store struct {
 	dir          string
 	lock         *pebble.Lock
 	db           *pebble.DB
-	tableOptions sstable.WriterOptions
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
@@ -207,7 +206,6 @@ func (s *Store) openTables(options *pebble.Options, compactions *scheduler) (err
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
 		return cmp.Or(s.Err(), asDamage(err))
 	}
-	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
 	s.readOptions = options.MakeReaderOptions()
 	return nil
 }

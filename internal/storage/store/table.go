@@ -1,14 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/sst"
 )
 
 const stagedSuffix = ".staged"
@@ -27,7 +27,8 @@ type table struct {
 	store    *Store
 	category vfs.DiskWriteCategory
 	path     string
-	writer   *sstable.Writer
+	file     vfs.File    // nil once it is durable
+	writer   *sst.Writer // nil once it has ended
 	bytes    int
 	err      error
 }
@@ -42,18 +43,20 @@ func (t *table) ready() bool {
 		t.path = s.fs.PathJoin(s.dir, fmt.Sprintf("%d%s", s.staged.Add(1), stagedSuffix))
 		var f vfs.File
 		if f, t.err = s.fs.Create(t.path, t.category); t.err == nil {
-			f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.tableOptions)
+			t.file = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			t.writer = sst.NewWriter(t.file)
 		}
 	}
 	return t.err == nil
 }
 
-func (t *table) set(key, value []byte) {
+// set returns the value as it lies in the table, until the next call.
+func (t *table) set(key, value []byte) (stored []byte) {
 	if t.ready() {
-		t.err = t.writer.Set(key, value)
+		stored, t.err = t.writer.Set(key, value)
 		t.bytes += len(key) + len(value)
 	}
+	return stored
 }
 
 func (t *table) delete(key []byte) {
@@ -68,23 +71,44 @@ func (t *table) deleteRange(r pebble.KeyRange) {
 	}
 }
 
+// end writes the rest of the table, and doesn't wait for the disk.
+func (t *table) end() error {
+	if t.writer != nil && t.err == nil {
+		t.err = t.writer.Finish()
+	}
+	t.writer = nil
+	return t.err
+}
+
 // finish makes the table's contents durable.
 func (t *table) finish() error {
-	if t.writer != nil {
-		if err := t.writer.Close(); t.err == nil {
-			t.err = err
-		}
-		t.writer = nil
+	if t.end() == nil && t.file != nil {
+		t.err = t.file.Sync()
 	}
+	t.close()
 	return t.err
+}
+
+func (t *table) close() {
+	if t.file != nil {
+		t.err, t.file = cmp.Or(t.err, t.file.Close()), nil
+	}
 }
 
 // finishAll overlaps the tables' flushes. A checkpoint has a table for each service that is staged or moving, so there may be thousands.
 func (s *Store) finishAll(tables []*table) error {
-	if open := slices.DeleteFunc(slices.Clone(tables), func(t *table) bool { return t.writer == nil }); s.overlap != nil {
+	var open []*table
+	for _, t := range tables {
+		if err := t.end(); err != nil {
+			return err
+		} else if t.file != nil {
+			open = append(open, t)
+		}
+	}
+	if s.overlap != nil {
 		s.overlap(len(open), func(i int) { _ = open[i].finish() })
 	}
-	for _, t := range tables {
+	for _, t := range open {
 		if err := t.finish(); err != nil {
 			return err
 		}
@@ -95,7 +119,7 @@ func (s *Store) finishAll(tables []*table) error {
 // discard deletes the table unless it has been ingested. What it fails to delete, Open will.
 func (t *table) discard() {
 	if t.path != "" {
-		_ = t.finish()
+		t.close()
 		_ = t.store.fs.Remove(t.path)
 	}
 	*t = *t.store.newTable(t.category)

@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"meridian/internal/storage/sst"
 )
 
 const (
@@ -14,7 +16,6 @@ const (
 	defaultBlockCacheBytes = 32 << 20
 	defaultIngestBytes     = 32 << 20
 	maxTableBytes          = 32 << 20
-	blockBytes             = 4 << 10
 
 	// bytesPerSync keeps tables trickling to the disk, not bursting ahead of the logs' syncs.
 	bytesPerSync = 512 << 10
@@ -25,7 +26,7 @@ const (
 )
 
 // pebbleOptions suit a database that only ingests, and whose hot pairs are cached above it.
-// journal/store-tuning.md has the measurements.
+// journal/store-tuning.md has the measurements. Package sst knows no other format of tables than this one.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
 		FS:                 fuse{s.pebbleFS, s},
@@ -61,9 +62,9 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{
-			BlockSize:      blockBytes,
-			IndexBlockSize: 8 << 10,
-			FilterPolicy:   bloom.FilterPolicy(10),
+			BlockSize:      sst.BlockBytes,
+			IndexBlockSize: sst.IndexBlockBytes,
+			FilterPolicy:   bloom.FilterPolicy(sst.FilterBitsPerKey),
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 		p.TargetFileSizes[i] = s.tableBytes()

@@ -104,9 +104,9 @@ var mutants = []mutant{
 		"control.Ready_NEAR",
 	}}},
 	{"count-a-replaced-pair-in-a-copys-sum", []edit{{
-		"internal/storage/store/readback.go",
-		"Sum{}.Minus(in.replaced)",
-		"Sum{}",
+		"internal/storage/store/keptsum.go",
+		"in.unlanded.Minus(sum)",
+		"in.unlanded.Minus(Sum{})",
 	}}},
 	{"leave-timers-behind", []edit{{
 		"internal/statemachine/host/arrival.go",

@@ -6,9 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Reading a large copy back takes seconds, and its mirror must not last that long. So such a copy is read back a table
-// at a time, just before each lands, and its record keeps the sum of what has been read, less the pairs that those have
-// replaced. When the last round is in, the sum of the whole copy is known. See journal/verify-first.md.
+// Reading a large copy back takes seconds, and its mirror must not last that long. So such a copy's pairs are summed where they lie in
+// the blocks of its tables, just before those get their checksums. Its record keeps that sum, less the pairs that have been
+// replaced. When the last round is in, the sum of the whole copy is known. A Scrub later holds the disk to the checksums.
+// See journal/verify-first.md and journal/tables-in-one-pass.md.
 
 // KeepSum has the ingest keep Progress.Sum, if the copy has yet to take its first page.
 func (in *Ingest) KeepSum() {
@@ -32,7 +33,7 @@ func (in *Ingest) withoutReplaced(page Page) (changes []byte, err error) {
 	changes = in.changes[:0]
 	err = EachChange(page.Pairs, func(key, value []byte, present bool) error {
 		sum, err := in.sumOf(key, old)
-		if in.replaced = in.replaced.Plus(sum); present || sum.Keys > 0 {
+		if in.unlanded = in.unlanded.Minus(sum); present || sum.Keys > 0 {
 			changes = AppendChange(changes, key, value, present)
 		}
 		return err
@@ -60,27 +61,6 @@ func (m *merger) sumOf(sp SpaceID, key []byte) (Sum, error) {
 		return Sum{}, err
 	}
 	return SumOf(key, c.value), nil
-}
-
-// readBack returns what the tables that are about to land add to the copy's sum.
-func (in *Ingest) readBack() (Sum, error) {
-	s, sum := in.store, Sum{}.Minus(in.replaced)
-	var runs []run
-	for _, t := range in.tables() {
-		if err := t.finish(); err != nil {
-			return sum, err
-		} else if t.path != "" {
-			runs = append(runs, run{t.path, spaceRange(in.space)})
-		}
-	}
-	in.replaced = Sum{}
-	err := s.merge(fuse{s.fs, s}, runs, dataRange(in.space, nil), func(key, value []byte, present bool) bool {
-		if present {
-			sum = sum.Plus(SumOf(key[dataPrefixBytes:], value))
-		}
-		return true
-	})
-	return sum, s.failAsDamaged(err)
 }
 
 func (s *Store) failAsDamaged(err error) error {
