@@ -15,7 +15,7 @@ import (
 //
 //	CPU       how late its ticks come. That shows a quota, a hypervisor, a neighbour and swapping alike.
 //	disk      how long its log's flushes take, or a probe is overdue.
-//	network   its round trip to a majority. Replicas ping each other only while their leader is slow.
+//	network   its round trip to a majority. Replicas ping each other only while their leader is in trouble.
 //	apply     for how much of the time it has entries to run. All run the same ones, so that tells their speeds: see succession.go.
 //	store     how long its checkpoints take: see storespeed.go.
 
@@ -55,9 +55,11 @@ type delays struct {
 
 // A pong is a peer's last answer to a ping.
 type pong struct {
-	sentAt, roundTrip time.Duration
-	delay             handover.Delay // the peer's
-	busy, checkpoint  time.Duration
+	sentAt, roundTrip     time.Duration
+	delay                 handover.Delay // the peer's
+	busy, checkpoint      time.Duration
+	hasState, roomy       bool
+	reaches, reachesRoomy handover.Set // the peer's own answers
 }
 
 // measureDelay is called at the start of each tick.
@@ -160,14 +162,40 @@ func (d *delays) send(to int, ping *control.Ping) {
 	d.world.Send(grid.NodeID{Group: d.self.Group, Index: uint16(to)}, grid.Pulse, frame)
 }
 
-func (d *delays) onPing(from int, fromLeader bool, ping *control.Ping) {
-	sentAt, now := time.Duration(ping.SentAt), d.world.Elapsed()
+// answering reports whether a peer has answered the last round of pings, or the next may yet be on its way.
+func (d *delays) answering(index int) bool {
+	p := &d.pongs[index]
+	return p.sentAt != 0 && d.world.Elapsed()-p.sentAt-p.roundTrip < d.window.Get()*3/4
+}
+
+// reachOf returns whom a peer has last said that it reaches.
+func (d *delays) reachOf(index int) (all, roomy handover.Set) {
+	if !d.answering(index) {
+		return 0, 0
+	}
+	return d.pongs[index].reaches, d.pongs[index].reachesRoomy
+}
+
+func (r *Replica) onPing(from int, ping *control.Ping) {
+	d, sentAt, now := &r.delays, time.Duration(ping.SentAt), r.world.Elapsed()
 	switch {
 	case ping.Answer == nil:
-		if d.send(from, &control.Ping{SentAt: ping.SentAt, Answer: d.offer()}); fromLeader {
+		answer := &control.Ping{SentAt: ping.SentAt, Answer: d.offer(), HasState: !r.state.restoring, Roomy: r.node.Trusted() && roomy(r.disk.credit)}
+		for i, p := range d.pongs[:d.replicas] {
+			if p.hasState && d.answering(i) {
+				if answer.Reaches |= 1 << i; p.roomy {
+					answer.ReachesRoomy |= 1 << i
+				}
+			}
+		}
+		if d.send(from, answer); r.known.Known && from == int(r.known.Index) {
 			d.pingPeers(d.window.Get() / 2)
 		}
 	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:
-		d.pongs[from] = pong{sentAt, max(now-sentAt, 1), delayOf(ping.Answer), time.Duration(ping.Answer.BusyNanos), time.Duration(ping.Answer.CheckpointNanos)}
+		d.pongs[from] = pong{
+			sentAt: sentAt, roundTrip: max(now-sentAt, 1), delay: delayOf(ping.Answer),
+			busy: time.Duration(ping.Answer.BusyNanos), checkpoint: time.Duration(ping.Answer.CheckpointNanos),
+			hasState: ping.HasState, roomy: ping.Roomy, reaches: handover.Set(ping.Reaches), reachesRoomy: handover.Set(ping.ReachesRoomy),
+		}
 	}
 }

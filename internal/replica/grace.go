@@ -110,26 +110,6 @@ func (f *observations) agreeToFreeze(before map[task]agreement, move grid.MoveID
 	return news
 }
 
-// quickerCopier returns a follower that should lead, because a large copy waits only for the leader. On small machines that is
-// usual: the leader has the least time to spare. As a follower it has more, and can be left behind.
-func (f *observations) quickerCopier() (follower int, ok bool) {
-	r, now := f.r, f.r.world.Elapsed()
-	for _, c := range r.state.tasks.Copies {
-		a, agreed := f.agreed[task{move: c.Move, stage: nextStage(c)}]
-		if !agreed || a.logged || c.Staged || c.Paused || !r.cfg.Limits.Move.RoundsAboveBytes.Exceeded(c.Bytes) {
-			continue
-		}
-		has := reached(c.Move, nextStage(c))
-		done := f.liveReplicas(has) &^ f.leftBehind
-		if !done.has(int(r.cfg.Self.Index)) && done.size() > grid.Majority(len(f.statuses)) && r.limits.LeaderGrace.Reached(now-max(a.since, r.leader.since)) {
-			return f.furthest(func(s *control.ReplicaStatus) bool {
-				return s.GetSound() && has(s) && len(s.Lacking) == 0 && (s.Preferred || !r.cfg.Preferred)
-			})
-		}
-	}
-	return 0, false
-}
-
 // findLeftBehind finds the replicas that lack a copy for which the group has stopped waiting.
 func (f *observations) findLeftBehind(before map[task]agreement) {
 	tasks := &f.r.state.tasks

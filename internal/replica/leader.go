@@ -29,15 +29,15 @@ type leader struct {
 
 	succession succession
 
-	queue        inputQueue
-	proposer     proposer
-	handedOverAt time.Duration
-	unblockedAt  time.Duration // see blocked
+	queue       inputQueue
+	proposer    proposer
+	unblockedAt time.Duration // see blocked
 }
 
 func newLeader(r *Replica) *leader {
 	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last()}
-	l.unblockedAt, l.succession.idleAt[r.cfg.Self.Index] = l.since, l.since
+	l.unblockedAt, l.succession = l.since, succession{verifiedAt: l.since, hadRoomAt: l.since}
+	l.succession.idleAt[r.cfg.Self.Index] = l.since
 	l.streamSender = streamSender{l: l, r: r}
 	l.waits.Limits = &r.cfg.Limits.Transfer
 	l.observations = newObservations(r)
@@ -91,47 +91,12 @@ func (l *leader) tick() {
 	l.slowdown.step(r.cfg.Limits, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
-	l.observations.followVerification()
-	l.observations.askAround()
 	l.proposer.tick()
-	faster, slow := l.fasterSuccessor()
 	if l.blocked() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
 		r.cfg.Event("entry taken back for lack of disk space")
 		r.node.StepDown()
-	} else if !r.fit() || r.leaving || l.observations.short(int(r.cfg.Self.Index)) {
-		l.handOver()
-	} else if slow {
-		l.handOverTo(faster)
-	} else if holder, ok := l.observations.copyHolder(); ok {
-		l.handOverTo(holder)
-	} else if copier, ok := l.observations.quickerCopier(); ok {
-		r.cfg.Event("lead left to a replica that has the copy")
-		l.handOverTo(copier)
-	} else if successor, ok := l.observations.betterConnected(); ok {
-		r.cfg.Event("lead left to a replica that reaches more")
-		l.handOverTo(successor)
-	} else if successor, ok := l.observations.reachesMoreSpace(); ok {
-		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
-		r.relievedAt[successor] = r.world.Elapsed()
-		l.handOverTo(successor)
-	} else if preferred, ok := l.preferredSuccessor(); ok {
-		r.cfg.Event("lead returned to its zone")
-		l.handOverTo(preferred)
-	}
-}
-
-// handOver asks the replica that has applied most to lead instead.
-func (l *leader) handOver() {
-	if successor, ok := l.observations.bestFollower(); ok {
-		l.handOverTo(successor)
-	}
-}
-
-func (l *leader) handOverTo(successor int) {
-	if now := l.r.world.Elapsed(); l.handedOverAt == 0 || l.r.limits.HandOverInterval.Reached(now-l.handedOverAt) {
-		l.r.cfg.Event("leadership handed over")
-		l.handedOverAt = now
-		l.r.node.HandOver(successor)
+	} else {
+		l.reviewLead()
 	}
 }

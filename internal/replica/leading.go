@@ -45,7 +45,7 @@ func (r *Replica) onHandOver(q *control.HandOver) {
 	if l == nil || q.Term != r.node.Term() || q.To >= uint32(r.cfg.Replicas) {
 		return
 	}
-	if f := &l.observations; f.maySucceed(int(q.To), f.keepsUp) {
+	if l.view().NoWorse(int(q.To), r.limits) {
 		r.cfg.Event("lead handed over on request")
 		l.handOverTo(int(q.To))
 		r.settle()

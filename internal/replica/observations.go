@@ -93,9 +93,7 @@ func (r *Replica) onStatus(from int, content []byte) {
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
 	case s.Ping != nil:
-		r.delays.onPing(from, r.known.Known && from == int(r.known.Index), s.Ping)
-	case s.Canvass != nil:
-		r.onCanvass(from, s.Canvass)
+		r.onPing(from, s.Ping)
 	case s.Reach != nil:
 		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s)
 	case r.leader != nil:
@@ -138,8 +136,6 @@ type observations struct {
 	stalled      task // a copy that the leader has, and with which no majority is getting on
 	stalledAt    time.Duration
 	credits
-	canvass         canvass
-	standstill      standstill
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
 }
@@ -478,36 +474,4 @@ func count[T comparable](values []T, v T) (n int) {
 		}
 	}
 	return n
-}
-
-// bestFollower prefers one that has caught up. But a leader with no state gives way to any that has one.
-func (f *observations) bestFollower() (best int, ok bool) {
-	if best, ok = f.furthest((*control.ReplicaStatus).GetSound); ok || !f.r.state.restoring {
-		return best, ok
-	}
-	return f.furthest(func(s *control.ReplicaStatus) bool { return s.GetApplied() > 0 })
-}
-
-// copyHolder returns a follower that has verified a copy which the leader lacks. That one should lead, or the group's
-// calls would wait at the takeover.
-func (f *observations) copyHolder() (holder int, ok bool) {
-	for _, c := range f.r.state.tasks.Checks {
-		if verified := reached(c.Move, control.Ready_VERIFIED); c.Lacking {
-			return f.furthest(func(s *control.ReplicaStatus) bool { return s.GetSound() && verified(s) })
-		}
-	}
-	return 0, false
-}
-
-func (f *observations) furthest(able func(*control.ReplicaStatus) bool) (best int, ok bool) {
-	for i, s := range f.statuses {
-		if f.maySucceed(i, able) && (!ok || s.Applied > f.statuses[best].Applied) {
-			best, ok = i, true
-		}
-	}
-	return best, ok
-}
-
-func (f *observations) maySucceed(index int, able func(*control.ReplicaStatus) bool) bool {
-	return index != int(f.r.cfg.Self.Index) && able(f.statuses[index]) && f.r.node.Live(index) && f.r.node.TakesEntries(index) && !f.slow(index)
 }

@@ -147,10 +147,10 @@ func (r *Replica) onReach(from int, group grid.GroupID, how *control.ReplicaStat
 	if k.doubt.reachedAt < r.provenUntil[group] {
 		waited /= provenPatience
 	}
-	if r.limits.DoubtTimeout.Reached(waited) && r.limits.LeastTenure.Reached(now-l.since) {
-		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
-		l.streamSender.endDoubt(k)
-		l.handOverTo(from)
+	if r.limits.DoubtTimeout.Reached(waited) {
+		s := &l.succession
+		s.reacher, s.reacherAt, s.unreached = from, now, group
+		l.giveWayNow()
 	}
 }
 

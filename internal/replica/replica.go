@@ -509,7 +509,7 @@ func (r *Replica) HandOver(done func()) {
 			return
 		}
 		if r.leader != nil {
-			r.leader.handOver()
+			r.leader.giveWayNow()
 			r.settle()
 		}
 		r.control.After(r.limits.HandOverPoll.Use(), try)

@@ -10,10 +10,20 @@ import (
 	"meridian/internal/replica/handover"
 )
 
-// succession gathers a leader's inputs for package handover, and knows which replicas are slow.
+// succession is what a leader remembers for its view of the group (followers.go).
 type succession struct {
 	controller  handover.Controller
 	predecessor *int // the replica that gave way to this leader, once it has said so
+
+	handedOverAt time.Duration
+	history      handover.History
+
+	verified   uint64
+	verifiedAt time.Duration // when that last rose, or was all that is applied
+	hadRoomAt  time.Duration // when hearsTooLittleSpace was last false
+	reacher    int           // the follower that reaches a group that we don't: see reach.go
+	reacherAt  time.Duration
+	unreached  grid.GroupID
 
 	tickedAt   time.Duration
 	troubledAt time.Duration                   // when calls last waited long enough for a comparison to be worth its pings
@@ -46,37 +56,96 @@ func (g *gaveWay) backoffFor(term uint64) uint32 {
 	return uint32(g.backoff)
 }
 
-// fasterSuccessor returns a follower that would serve much better, if it is time to give way. It is called at every tick.
-func (l *leader) fasterSuccessor() (successor int, ok bool) {
+// reviewLead is called at every tick, and gives way to a follower that would lead better.
+func (l *leader) reviewLead() {
 	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
-	window := r.limits.DelayWindow.Get()
+	s.history.Note(now, r.state.applied, 2*r.limits.MaxSuccessorLag.Get())
+	if verified := r.state.verification.verified.index; verified != s.verified || verified >= r.state.applied {
+		s.verified, s.verifiedAt = verified, now
+	}
+	if !l.observations.hearsTooLittleSpace() {
+		s.hadRoomAt = now
+	}
 	l.findSlowReplicas()
 	l.measureQueue()
-	in := handover.Inputs{Tenure: now - l.since, Own: r.delays.mean(), Latest: r.delays.meter.Latest(), Predecessor: l.predecessorsDelay()}
-	in.LeastBackoff = r.delays.unrest.Backoff(now, r.limits)
-	queued := s.queue.Mean(window)
-	for _, c := range []handover.Cause{handover.Apply, handover.Store} {
-		in.Own[c], in.Latest[c] = queued[c], s.queue.Latest()[c]
+	predecessor := l.predecessorsDelay()
+	v := l.view()
+	v.Predecessor, v.LeastBackoff = predecessor, r.delays.unrest.Backoff(now, r.limits)
+	l.compareDelays(v)
+	if v.Stalled || s.hadRoomAt != now || r.delays.fresh(s.troubledAt) { // a healthy group sends no pings
+		r.delays.pingPeers(r.limits.DelayWindow.Get() / pingsPerWindow)
 	}
+	if choice, ok := s.controller.Choose(v, r.limits); ok {
+		l.giveWay(v, choice)
+	}
+}
+
+func (l *leader) giveWayNow() {
+	v := l.view()
+	if choice, ok := v.Best(l.r.limits); ok {
+		l.giveWay(v, choice)
+	}
+}
+
+func (l *leader) giveWay(v *handover.View, c handover.Choice) {
+	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
+	if !l.handOverTo(c.To) {
+		return
+	}
+	r.cfg.Event("gave way: the leader " + c.For.String())
+	message, details := "this leader "+c.For.String()+", and gives way", []any{"follower", c.To}
+	switch c.For {
+	case handover.Slow:
+		here, there := v.Records[v.Self].Delay[c.Cause], v.Records[c.To].Delay[c.Cause]
+		r.cfg.Log.Warn(message, append(details, "calls_wait_for", c.Cause.String(), "here", here.String(), "there", there.String())...)
+		r.delays.gaveWay, r.relievedAt[c.To] = gaveWay{slowness{now, c.Cause, here}, r.node.Term(), s.controller.Backoff}, now
+	case handover.NoSpace:
+		r.cfg.Log.Warn(message, details...)
+		r.relievedAt[c.To] = now
+	case handover.CutOff:
+		r.cfg.Log.Warn(message, append(details, "group", s.unreached.String())...)
+		l.streamSender.endDoubt(l.streamSender.link(s.unreached))
+		s.reacherAt = 0
+	default:
+		r.cfg.Log.Info(message, details...)
+	}
+}
+
+// handOverTo reports false if the last attempt may still succeed.
+func (l *leader) handOverTo(successor int) bool {
+	s, now := &l.succession, l.r.world.Elapsed()
+	if s.handedOverAt != 0 && !l.r.limits.HandOverInterval.Reached(now-s.handedOverAt) {
+		return false
+	}
+	l.r.cfg.Event("leadership handed over")
+	s.handedOverAt = now
+	l.r.node.HandOver(successor)
+	return true
+}
+
+// compareDelays adds to a view how long calls wait for the leader, and would for each follower.
+func (l *leader) compareDelays(v *handover.View) {
+	r, s, now := l.r, &l.succession, l.r.world.Elapsed()
+	own, queued := r.delays.mean(), s.queue.Mean(r.limits.DelayWindow.Get())
+	v.Latest = r.delays.meter.Latest()
+	for _, c := range []handover.Cause{handover.Apply, handover.Store} {
+		own[c], v.Latest[c] = queued[c], s.queue.Latest()[c]
+	}
+	v.Records[v.Self].Delay = own
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
-	mostToGain, _ := in.Own.Excess(handover.Delay{handover.Network: in.Own[handover.Network]})
+	mostToGain, _ := own.Excess(handover.Delay{handover.Network: own[handover.Network]})
 	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
-	if r.delays.fresh(s.troubledAt) {
-		r.delays.pingPeers(window / pingsPerWindow)
-		in.Followers = l.candidates(in.Own)
+	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
+		reachesMajority := r.delays.fresh(p.sentAt) && p.delay[handover.Network] != 0
+		if !reachesMajority || !r.delays.fresh(s.troubledAt) {
+			continue
+		}
+		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
+		v.Records[i].Measured, v.Records[i].Delay = true, p.delay
 	}
-	d, ok := s.controller.Step(in, r.limits)
-	if ok {
-		r.cfg.Log.Warn("this leader is slow, and gives way", "calls_wait_for", d.Cause.String(), "here", in.Own[d.Cause].String(),
-			"follower", d.To.Index, "there", d.To.Delay[d.Cause].String())
-		r.cfg.Event("slow leader gave way")
-		r.relievedAt[d.To.Index] = now
-		r.delays.gaveWay = gaveWay{slowness{now, d.Cause, in.Own[d.Cause]}, r.node.Term(), s.controller.Backoff}
-	}
-	return d.To.Index, ok
 }
 
 // predecessorsDelay also takes over that replica's backoff, when it first hears of it.
@@ -128,40 +197,6 @@ func (l *leader) queueAt(follower int, own time.Duration) time.Duration {
 		return 0
 	}
 	return time.Duration(float64(own) * min(1, float64(max(1, r.delays.pongs[follower].busy))/float64(max(1, r.delays.busyTime()))))
-}
-
-func (l *leader) appliedBy(index int) uint64 {
-	return max(l.r.state.verification.peers[index].executed(), l.observations.statuses[index].GetApplied())
-}
-
-// candidates returns the followers that could lead at once, and reach a majority. Those that have applied most come first.
-func (l *leader) candidates(own handover.Delay) (followers []handover.Follower) {
-	r, s := l.r, &l.succession
-	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
-		if !r.delays.fresh(p.sentAt) || p.delay[handover.Network] == 0 || !l.observations.maySucceed(i, l.observations.keepsUp) {
-			continue
-		}
-		if s.predecessor == nil && l.observations.gaveBack(i) { // and not for being slow, which the backoff covers
-			continue
-		}
-		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
-		followers = append(followers, handover.Follower{Index: i, Delay: p.delay})
-	}
-	slices.SortStableFunc(followers, func(a, b handover.Follower) int { return cmp.Compare(l.appliedBy(b.Index), l.appliedBy(a.Index)) })
-	return followers
-}
-
-// keepsUp reports whether a replica could serve at once if it were to lead, and would not hand back for lack of a copy.
-func (f *observations) keepsUp(s *control.ReplicaStatus) bool {
-	for _, c := range f.r.state.tasks.Checks {
-		if c.Verified && !slices.Contains(s.GetVerified(), uint64(c.Move)) {
-			return false
-		}
-	}
-	if slices.ContainsFunc(s.GetLacking(), f.binds) { // it stops at that takeover, or has stopped there
-		return false
-	}
-	return s.GetSound() && !f.r.limits.MaxSuccessorLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
 }
 
 // findSlowReplicas compares each replica's CPU and disk with a majority's. It asks for twice the difference that moves the

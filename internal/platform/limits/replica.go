@@ -50,9 +50,8 @@ type Replica struct {
 	StuckAfter Duration `default:"2s" draw:"1500ms.."`
 	// DelayWindow is the time over which delays are averaged. It must hold several ticks.
 	DelayWindow Duration `default:"1s" draw:"400ms.."`
-	// MaxSuccessorLag is how far behind a follower may seem, and take over from a slow leader. Its reports are up to
-	// Machine.AuditEntries old.
-	MaxSuccessorLag Entries `default:"384" draw:"1.."`
+	// MaxSuccessorLag is how far behind a follower may be, and take over from a leader that could go on. Calls wait for that long.
+	MaxSuccessorLag Duration `default:"500ms" draw:"200ms.."`
 	// HandOverInterval is the least time between a leader's attempts to hand over.
 	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
 	// HandOverWait is how long a planned stop waits for a successor.

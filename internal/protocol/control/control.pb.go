@@ -232,64 +232,6 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
-type Canvass_Step int32
-
-const (
-	Canvass_ASK_AROUND Canvass_Step = 0 // from the leader to a follower
-	Canvass_ASK        Canvass_Step = 1 // from that follower to each peer
-	Canvass_ROOMY      Canvass_Step = 2 // back, from one on whose disk services may grow
-	Canvass_REACHED    Canvass_Step = 3 // from the follower to the leader
-	Canvass_PRESENT    Canvass_Step = 4 // in place of ROOMY, from any other that has a state
-	Canvass_MET        Canvass_Step = 5 // in place of REACHED, for such a one
-)
-
-// Enum value maps for Canvass_Step.
-var (
-	Canvass_Step_name = map[int32]string{
-		0: "ASK_AROUND",
-		1: "ASK",
-		2: "ROOMY",
-		3: "REACHED",
-		4: "PRESENT",
-		5: "MET",
-	}
-	Canvass_Step_value = map[string]int32{
-		"ASK_AROUND": 0,
-		"ASK":        1,
-		"ROOMY":      2,
-		"REACHED":    3,
-		"PRESENT":    4,
-		"MET":        5,
-	}
-)
-
-func (x Canvass_Step) Enum() *Canvass_Step {
-	p := new(Canvass_Step)
-	*p = x
-	return p
-}
-
-func (x Canvass_Step) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Canvass_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
-}
-
-func (Canvass_Step) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[4]
-}
-
-func (x Canvass_Step) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Canvass_Step.Descriptor instead.
-func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41, 0}
-}
-
 type LoadQuestion_Measure int32
 
 const (
@@ -326,11 +268,11 @@ func (x LoadQuestion_Measure) String() string {
 }
 
 func (LoadQuestion_Measure) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
 }
 
 func (LoadQuestion_Measure) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[5]
+	return &file_internal_protocol_control_control_proto_enumTypes[4]
 }
 
 func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
@@ -339,7 +281,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -385,11 +327,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[6]
+	return &file_internal_protocol_control_control_proto_enumTypes[5]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -398,7 +340,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type BlockedService_Cause int32
@@ -440,11 +382,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[7].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[7]
+	return &file_internal_protocol_control_control_proto_enumTypes[6]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -453,7 +395,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3977,9 +3919,7 @@ type ReplicaStatus struct {
 	// From the leader instead: that request. A majority of the others have since said that they have reached the index in applied.
 	MayErase uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
 	// While it is getting on with a catch-up, after it was erased for lack of space.
-	Squeeze *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
-	// Between any two replicas instead.
-	Canvass       *Canvass `protobuf:"bytes,84,opt,name=canvass,proto3" json:"canvass,omitempty"`
+	Squeeze       *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4280,66 +4220,6 @@ func (x *ReplicaStatus) GetSqueeze() *Squeeze {
 	return nil
 }
 
-func (x *ReplicaStatus) GetCanvass() *Canvass {
-	if x != nil {
-		return x.Canvass
-	}
-	return nil
-}
-
-// A Canvass is how a leader finds out which replicas with disk space a follower reaches.
-type Canvass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          Canvass_Step           `protobuf:"varint,1,opt,name=step,proto3,enum=meridian.control.Canvass_Step" json:"step,omitempty"`
-	Replica       uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"` // that was reached
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Canvass) Reset() {
-	*x = Canvass{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Canvass) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Canvass) ProtoMessage() {}
-
-func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
-func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *Canvass) GetStep() Canvass_Step {
-	if x != nil {
-		return x.Step
-	}
-	return Canvass_ASK_AROUND
-}
-
-func (x *Canvass) GetReplica() uint32 {
-	if x != nil {
-		return x.Replica
-	}
-	return 0
-}
-
 // A Delay is how long calls would wait for a replica if it led.
 type Delay struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -4354,7 +4234,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4246,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4259,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4420,14 +4300,18 @@ func (x *Delay) GetCheckpointNanos() int64 {
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SentAt        int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // by the asker's clock
-	Answer        *Delay                 `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`                // the answerer's own
+	Answer        *Delay                 `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`                // the answerer's own, as is the rest
+	HasState      bool                   `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	Roomy         bool                   `protobuf:"varint,4,opt,name=roomy,proto3" json:"roomy,omitempty"`     // it counts, and services may grow on its disk
+	Reaches       uint64                 `protobuf:"varint,5,opt,name=reaches,proto3" json:"reaches,omitempty"` // a bit for each peer with a state that answers its pings
+	ReachesRoomy  uint64                 `protobuf:"varint,6,opt,name=reaches_roomy,json=reachesRoomy,proto3" json:"reaches_roomy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4323,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4336,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4469,6 +4353,34 @@ func (x *Ping) GetAnswer() *Delay {
 	return nil
 }
 
+func (x *Ping) GetHasState() bool {
+	if x != nil {
+		return x.HasState
+	}
+	return false
+}
+
+func (x *Ping) GetRoomy() bool {
+	if x != nil {
+		return x.Roomy
+	}
+	return false
+}
+
+func (x *Ping) GetReaches() uint64 {
+	if x != nil {
+		return x.Reaches
+	}
+	return 0
+}
+
+func (x *Ping) GetReachesRoomy() uint64 {
+	if x != nil {
+		return x.ReachesRoomy
+	}
+	return 0
+}
+
 type SlowReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -4481,7 +4393,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4405,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4418,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4548,7 +4460,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4472,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4485,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4603,7 +4515,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4527,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4540,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4679,7 +4591,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4603,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4616,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4987,7 +4899,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +4911,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +4924,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Asker) GetAccount() string {
@@ -5046,7 +4958,7 @@ type EraQuestion struct {
 
 func (x *EraQuestion) Reset() {
 	*x = EraQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +4970,7 @@ func (x *EraQuestion) String() string {
 func (*EraQuestion) ProtoMessage() {}
 
 func (x *EraQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +4983,7 @@ func (x *EraQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
 func (*EraQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EraQuestion) GetServices() []uint32 {
@@ -5093,7 +5005,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5017,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5030,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Eras) GetEras() []uint64 {
@@ -5153,7 +5065,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5077,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,7 +5090,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5205,7 +5117,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5129,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5142,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5259,7 +5171,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5271,7 +5183,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5284,7 +5196,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5320,7 +5232,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5332,7 +5244,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5345,7 +5257,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5396,7 +5308,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5320,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5333,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5510,7 +5422,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +5434,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +5447,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5557,7 +5469,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5481,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5494,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5620,7 +5532,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5544,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5557,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5699,7 +5611,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5623,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5636,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5747,7 +5659,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +5671,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5684,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5813,7 +5725,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5737,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5750,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5865,7 +5777,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5789,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5802,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5918,7 +5830,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5930,7 +5842,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +5855,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5974,7 +5886,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5986,7 +5898,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5999,7 +5911,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -6058,7 +5970,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6070,7 +5982,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6083,7 +5995,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6146,7 +6058,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6158,7 +6070,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6171,7 +6083,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Report) GetError() string {
@@ -6318,7 +6230,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6242,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6255,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Health) GetZone() string {
@@ -6529,7 +6441,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6541,7 +6453,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6554,7 +6466,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6609,7 +6521,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6621,7 +6533,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6634,7 +6546,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6663,7 +6575,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6675,7 +6587,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6688,7 +6600,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6759,7 +6671,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6771,7 +6683,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6784,7 +6696,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -7010,7 +6922,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +6934,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +6947,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7079,7 +6991,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7091,7 +7003,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7104,7 +7016,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7154,7 +7066,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7166,7 +7078,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7179,7 +7091,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7258,7 +7170,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7270,7 +7182,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7283,7 +7195,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7326,7 +7238,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7250,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7263,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7388,7 +7300,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7400,7 +7312,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7413,7 +7325,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7456,7 +7368,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7468,7 +7380,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7481,7 +7393,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7517,7 +7429,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7529,7 +7441,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7542,7 +7454,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7580,7 +7492,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7592,7 +7504,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7605,7 +7517,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7668,7 +7580,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7680,7 +7592,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7693,7 +7605,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7827,7 +7739,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7839,7 +7751,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7852,7 +7764,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7931,7 +7843,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7943,7 +7855,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7956,7 +7868,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -8005,7 +7917,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8017,7 +7929,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8030,7 +7942,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8343,7 +8255,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xbd\n" +
+	"compaction\"\x8e\n" +
 	"\n" +
 	"\rReplicaStatus\x12 \n" +
 	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
@@ -8393,20 +8305,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
 	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
-	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
-	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
-	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14\"\xa6\x01\n" +
-	"\aCanvass\x122\n" +
-	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\"M\n" +
-	"\x04Step\x12\x0e\n" +
-	"\n" +
-	"ASK_AROUND\x10\x00\x12\a\n" +
-	"\x03ASK\x10\x01\x12\t\n" +
-	"\x05ROOMY\x10\x02\x12\v\n" +
-	"\aREACHED\x10\x03\x12\v\n" +
-	"\aPRESENT\x10\x04\x12\a\n" +
-	"\x03MET\x10\x05\"\xb4\x01\n" +
+	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueezeB\b\n" +
+	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14J\x04\bT\x10U\"\xb4\x01\n" +
 	"\x05Delay\x12\x1b\n" +
 	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
 	"\n" +
@@ -8414,10 +8314,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\x12\x1e\n" +
 	"\n" +
 	"busy_nanos\x18\xa6\x04 \x01(\x03R\tbusyNanos\x12*\n" +
-	"\x10checkpoint_nanos\x18\xa7\x04 \x01(\x03R\x0fcheckpointNanos\"P\n" +
+	"\x10checkpoint_nanos\x18\xa7\x04 \x01(\x03R\x0fcheckpointNanos\"\xc2\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12/\n" +
-	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\"\x82\x01\n" +
+	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\x12\x1b\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\x12\x14\n" +
+	"\x05roomy\x18\x04 \x01(\bR\x05roomy\x12\x18\n" +
+	"\areaches\x18\x05 \x01(\x04R\areaches\x12#\n" +
+	"\rreaches_roomy\x18\x06 \x01(\x04R\freachesRoomy\"\x82\x01\n" +
 	"\vSlowReplica\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1b\n" +
 	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\x12\x1f\n" +
@@ -8783,227 +8687,223 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_control_control_proto_rawDescData
 }
 
-var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Strain)(0),                    // 0: meridian.control.Strain
 	(Fate)(0),                      // 1: meridian.control.Fate
 	(Ready_Stage)(0),               // 2: meridian.control.Ready.Stage
 	(Progress_Stage)(0),            // 3: meridian.control.Progress.Stage
-	(Canvass_Step)(0),              // 4: meridian.control.Canvass.Step
-	(LoadQuestion_Measure)(0),      // 5: meridian.control.LoadQuestion.Measure
-	(Refused_Cause)(0),             // 6: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),      // 7: meridian.control.BlockedService.Cause
-	(*Message)(nil),                // 8: meridian.control.Message
-	(*Losses)(nil),                 // 9: meridian.control.Losses
-	(*Loss)(nil),                   // 10: meridian.control.Loss
-	(*Rows)(nil),                   // 11: meridian.control.Rows
-	(*Row)(nil),                    // 12: meridian.control.Row
-	(*Owners)(nil),                 // 13: meridian.control.Owners
-	(*Succession)(nil),             // 14: meridian.control.Succession
-	(*Deed)(nil),                   // 15: meridian.control.Deed
-	(*Access)(nil),                 // 16: meridian.control.Access
-	(*Quota)(nil),                  // 17: meridian.control.Quota
-	(*QuotaUse)(nil),               // 18: meridian.control.QuotaUse
-	(*TenantRecord)(nil),           // 19: meridian.control.TenantRecord
-	(*Retire)(nil),                 // 20: meridian.control.Retire
-	(*Flush)(nil),                  // 21: meridian.control.Flush
-	(*Module)(nil),                 // 22: meridian.control.Module
-	(*Migrate)(nil),                // 23: meridian.control.Migrate
-	(*Migrated)(nil),               // 24: meridian.control.Migrated
-	(*ModuleReady)(nil),            // 25: meridian.control.ModuleReady
-	(*DropModule)(nil),             // 26: meridian.control.DropModule
-	(*ModuleGone)(nil),             // 27: meridian.control.ModuleGone
-	(*Begin)(nil),                  // 28: meridian.control.Begin
-	(*Begun)(nil),                  // 29: meridian.control.Begun
-	(*Expect)(nil),                 // 30: meridian.control.Expect
-	(*Pace)(nil),                   // 31: meridian.control.Pace
-	(*Ready)(nil),                  // 32: meridian.control.Ready
-	(*Mirror)(nil),                 // 33: meridian.control.Mirror
-	(*Changes)(nil),                // 34: meridian.control.Changes
-	(*Held)(nil),                   // 35: meridian.control.Held
-	(*Seal)(nil),                   // 36: meridian.control.Seal
-	(*Frozen)(nil),                 // 37: meridian.control.Frozen
-	(*Prepared)(nil),               // 38: meridian.control.Prepared
-	(*Left)(nil),                   // 39: meridian.control.Left
-	(*Settled)(nil),                // 40: meridian.control.Settled
-	(*Release)(nil),                // 41: meridian.control.Release
-	(*Abort)(nil),                  // 42: meridian.control.Abort
-	(*Failed)(nil),                 // 43: meridian.control.Failed
-	(*Progress)(nil),               // 44: meridian.control.Progress
-	(*Observations)(nil),           // 45: meridian.control.Observations
-	(*Overtime)(nil),               // 46: meridian.control.Overtime
-	(*DiskCredit)(nil),             // 47: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),          // 48: meridian.control.ReplicaStatus
-	(*Canvass)(nil),                // 49: meridian.control.Canvass
-	(*Delay)(nil),                  // 50: meridian.control.Delay
-	(*Ping)(nil),                   // 51: meridian.control.Ping
-	(*SlowReplica)(nil),            // 52: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 53: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 54: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 55: meridian.control.Question
-	(*Asker)(nil),                  // 56: meridian.control.Asker
-	(*EraQuestion)(nil),            // 57: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 58: meridian.control.Eras
-	(*FateQuestion)(nil),           // 59: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 60: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 61: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 62: meridian.control.LogPage
-	(*LogRecord)(nil),              // 63: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 64: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 65: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 66: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 67: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 68: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 69: meridian.control.Timeline
-	(*Addresses)(nil),              // 70: meridian.control.Addresses
-	(*HandOver)(nil),               // 71: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 72: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 73: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 74: meridian.control.Report
-	(*Health)(nil),                 // 75: meridian.control.Health
-	(*Clock)(nil),                  // 76: meridian.control.Clock
-	(*GatewayClock)(nil),           // 77: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 78: meridian.control.Backlog
-	(*Load)(nil),                   // 79: meridian.control.Load
-	(*Leading)(nil),                // 80: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 81: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 82: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 83: meridian.control.LongWait
-	(*Pool)(nil),                   // 84: meridian.control.Pool
-	(*Refused)(nil),                // 85: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 86: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 87: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 88: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 89: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 90: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 91: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 92: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 93: meridian.v1.Class
-	(*v1.Exported)(nil),            // 94: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),     // 95: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 96: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 97: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 98: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 99: meridian.v1.InstanceLoad
+	(LoadQuestion_Measure)(0),      // 4: meridian.control.LoadQuestion.Measure
+	(Refused_Cause)(0),             // 5: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),      // 6: meridian.control.BlockedService.Cause
+	(*Message)(nil),                // 7: meridian.control.Message
+	(*Losses)(nil),                 // 8: meridian.control.Losses
+	(*Loss)(nil),                   // 9: meridian.control.Loss
+	(*Rows)(nil),                   // 10: meridian.control.Rows
+	(*Row)(nil),                    // 11: meridian.control.Row
+	(*Owners)(nil),                 // 12: meridian.control.Owners
+	(*Succession)(nil),             // 13: meridian.control.Succession
+	(*Deed)(nil),                   // 14: meridian.control.Deed
+	(*Access)(nil),                 // 15: meridian.control.Access
+	(*Quota)(nil),                  // 16: meridian.control.Quota
+	(*QuotaUse)(nil),               // 17: meridian.control.QuotaUse
+	(*TenantRecord)(nil),           // 18: meridian.control.TenantRecord
+	(*Retire)(nil),                 // 19: meridian.control.Retire
+	(*Flush)(nil),                  // 20: meridian.control.Flush
+	(*Module)(nil),                 // 21: meridian.control.Module
+	(*Migrate)(nil),                // 22: meridian.control.Migrate
+	(*Migrated)(nil),               // 23: meridian.control.Migrated
+	(*ModuleReady)(nil),            // 24: meridian.control.ModuleReady
+	(*DropModule)(nil),             // 25: meridian.control.DropModule
+	(*ModuleGone)(nil),             // 26: meridian.control.ModuleGone
+	(*Begin)(nil),                  // 27: meridian.control.Begin
+	(*Begun)(nil),                  // 28: meridian.control.Begun
+	(*Expect)(nil),                 // 29: meridian.control.Expect
+	(*Pace)(nil),                   // 30: meridian.control.Pace
+	(*Ready)(nil),                  // 31: meridian.control.Ready
+	(*Mirror)(nil),                 // 32: meridian.control.Mirror
+	(*Changes)(nil),                // 33: meridian.control.Changes
+	(*Held)(nil),                   // 34: meridian.control.Held
+	(*Seal)(nil),                   // 35: meridian.control.Seal
+	(*Frozen)(nil),                 // 36: meridian.control.Frozen
+	(*Prepared)(nil),               // 37: meridian.control.Prepared
+	(*Left)(nil),                   // 38: meridian.control.Left
+	(*Settled)(nil),                // 39: meridian.control.Settled
+	(*Release)(nil),                // 40: meridian.control.Release
+	(*Abort)(nil),                  // 41: meridian.control.Abort
+	(*Failed)(nil),                 // 42: meridian.control.Failed
+	(*Progress)(nil),               // 43: meridian.control.Progress
+	(*Observations)(nil),           // 44: meridian.control.Observations
+	(*Overtime)(nil),               // 45: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 46: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 47: meridian.control.ReplicaStatus
+	(*Delay)(nil),                  // 48: meridian.control.Delay
+	(*Ping)(nil),                   // 49: meridian.control.Ping
+	(*SlowReplica)(nil),            // 50: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 51: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 52: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 53: meridian.control.Question
+	(*Asker)(nil),                  // 54: meridian.control.Asker
+	(*EraQuestion)(nil),            // 55: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 56: meridian.control.Eras
+	(*FateQuestion)(nil),           // 57: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 58: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 59: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 60: meridian.control.LogPage
+	(*LogRecord)(nil),              // 61: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 62: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 63: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 64: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 65: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 66: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 67: meridian.control.Timeline
+	(*Addresses)(nil),              // 68: meridian.control.Addresses
+	(*HandOver)(nil),               // 69: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 70: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 71: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 72: meridian.control.Report
+	(*Health)(nil),                 // 73: meridian.control.Health
+	(*Clock)(nil),                  // 74: meridian.control.Clock
+	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 76: meridian.control.Backlog
+	(*Load)(nil),                   // 77: meridian.control.Load
+	(*Leading)(nil),                // 78: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 81: meridian.control.LongWait
+	(*Pool)(nil),                   // 82: meridian.control.Pool
+	(*Refused)(nil),                // 83: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 91: meridian.v1.Class
+	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	11,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	22,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	25,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	28,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	29,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	30,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	32,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	34,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	38,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	39,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	40,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	41,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	42,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	43,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	44,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	31,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	20,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	21,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	13,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
-	15,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
-	33,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	35,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
-	26,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	27,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	9,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
-	17,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	18,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	23,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	24,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	10,  // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
-	10,  // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
-	12,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	16,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	93,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
-	12,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	14,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
-	14,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
-	17,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	94,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	10,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	21,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	24,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	27,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	28,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	29,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	31,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	33,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	37,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	38,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	39,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	40,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	41,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	42,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	43,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	30,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	19,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	20,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	12,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
+	14,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	32,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	34,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	25,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	26,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	8,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
+	16,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	17,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	22,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	23,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	9,   // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
+	9,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
+	11,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	15,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
+	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	11,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	13,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	13,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	16,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
 	2,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	36,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	36,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	36,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	35,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	35,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	35,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	3,   // 43: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	44,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	43,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
 	0,   // 45: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	37,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	47,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	46,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	44,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	47,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	50,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	51,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	54,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	53,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	49,  // 55: meridian.control.ReplicaStatus.canvass:type_name -> meridian.control.Canvass
-	4,   // 56: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	50,  // 57: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	70,  // 58: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	71,  // 59: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	72,  // 60: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	73,  // 61: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	95,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	67,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	68,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	64,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	61,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	60,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	59,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	57,  // 69: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	56,  // 70: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	12,  // 71: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	91,  // 72: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	96,  // 73: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	66,  // 74: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	5,   // 75: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	11,  // 76: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	75,  // 77: meridian.control.Report.health:type_name -> meridian.control.Health
-	79,  // 78: meridian.control.Report.load:type_name -> meridian.control.Load
-	90,  // 79: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	97,  // 80: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	69,  // 81: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	65,  // 82: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	62,  // 83: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	98,  // 84: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 85: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	58,  // 86: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	78,  // 87: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	76,  // 88: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	77,  // 89: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	83,  // 90: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	52,  // 91: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	52,  // 92: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	83,  // 93: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	76,  // 94: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	89,  // 95: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	88,  // 96: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	86,  // 97: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	87,  // 98: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	84,  // 99: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	84,  // 100: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	84,  // 101: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	85,  // 102: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	83,  // 103: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	82,  // 104: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	81,  // 105: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	80,  // 106: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	6,   // 107: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	92,  // 108: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	7,   // 109: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	99,  // 110: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	36,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	46,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	45,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	43,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	46,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	48,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	49,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	52,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	51,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	48,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	68,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	69,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	70,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	71,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	65,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	66,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	62,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	59,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	58,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	57,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	55,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	54,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	11,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	64,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	4,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	10,  // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	67,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	63,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	60,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	1,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	56,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	76,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	74,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	75,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	81,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	50,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	50,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	81,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	74,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	87,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	86,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	84,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	85,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	82,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	82,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	82,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	83,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	81,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	80,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	79,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	78,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	5,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	90,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	6,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -9050,7 +8950,7 @@ func file_internal_protocol_control_control_proto_init() {
 	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[37].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[47].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -9067,17 +8967,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Fate)(nil),
 		(*Question_Eras)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[64].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[71].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   85,
+			NumEnums:      7,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

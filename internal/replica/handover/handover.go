@@ -1,13 +1,14 @@
-// Package handover decides when a leader gives way for being slow. It has one rule:
+// Package handover decides when a leader gives way. It has one rule (rank.go):
 //
-//	A leader that keeps calls waiting much longer than a follower would gives way to it, whatever the cause.
+//	Each replica has a set of flaws, in one order of gravity. A leader gives way to the follower with the least, if that is less than its own.
 //
-// The rule compares, so a load that slows all replicas alike changes nothing. But a load may also slow whoever leads,
+// One flaw is to keep calls waiting much longer than a follower would, whatever the cause. This file decides that.
+// It compares, so a load that slows all replicas alike changes nothing. But a load may also slow whoever leads,
 // as when all replicas have the same CPU quota and only a leader uses it up. No measurement tells that from a sick
 // machine, short of trying another. So each hand-over makes the next leader far more patient, until it is seen to have helped.
 //
-// The package has no clock and sends nothing. replica/delay.go measures its inputs, and journal/slow-leaders.md has the
-// designs that were rejected.
+// The package has no clock and sends nothing. replica/followers.go gathers its inputs. journal/ranking-leaders.md and
+// journal/slow-leaders.md have the designs that were rejected.
 package handover
 
 import (

@@ -368,9 +368,9 @@ var wideMutants = []mutant{
 		"	if true {",
 	}}},
 	{"lead-on-with-too-few-copiers", []edit{{ // S140
-		"internal/replica/standstill.go",
-		"	if len(able) == 0 {",
-		"	if true {",
+		"internal/replica/handover/rank.go",
+		"Stalled.If(v.Stalled && !endsStall)",
+		"Stalled.If(v.Stalled && !endsStall && false)",
 	}}},
 	{"call-without-a-lease", []edit{{ // L34, and the next three
 		"internal/gateway/router/lease.go",
