@@ -138,12 +138,16 @@ func (l *leader) compareDelays(v *handover.View) {
 	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
+	overloaded := r.delays.busyTime() > r.limits.DelayWindow.Get()/2
 	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
 		reachesMajority := r.delays.fresh(p.sentAt) && p.delay[handover.Network] != 0
 		if !reachesMajority || !r.delays.fresh(s.troubledAt) {
 			continue
 		}
 		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
+		if overloaded { // its late ticks may be the load's doing, and a follower's are on time only until it leads
+			p.delay[handover.CPU] = max(p.delay[handover.CPU], l.queueAt(i, own[handover.CPU]))
+		}
 		v.Records[i].Measured, v.Records[i].Delay = true, p.delay
 	}
 }

@@ -182,3 +182,19 @@ func TestALeaderThatIsDeniedCPUTimeHandsOverToOneThatWasLeftBehindOnlyOnceItHasC
 		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
 	})
 }
+
+// The leader's ticks are late because of its load, which nearly fills its followers too.
+func TestAnOverloadedLeaderDoesNotGiveWayToAFollowerThatWouldBeToo(t *testing.T) {
+	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
+		for _, m := range g.members {
+			m.hardware.Floor[world.Compute] = 40 * time.Millisecond
+		}
+		s.pass(2 * time.Second)
+		g.leader().hardware.Throttle = 40 * time.Millisecond
+		s.pass(20 * time.Second)
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+		for _, m := range g.members {
+			m.hardware = simworld.Hardware{}
+		}
+	})
+}
