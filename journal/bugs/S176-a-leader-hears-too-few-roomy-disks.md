@@ -5,7 +5,7 @@ In a story the group refuses a move half a minute later. Nothing is lost.
 
 **The cause.** A leader logs the credit that a majority of the replicas *that it hears* can give (`reviewCredit`), since it commits only with those. As long as it can commit, no rule had it give way. It is a sibling of [S140](S140-a-leader-hears-too-few-copiers.md).
 
-**The fix** ([`replica/canvass.go`](../../internal/replica/canvass.go)). S140's rule doesn't carry over: a new leader holds all entries for 5 s while it waits for the silent replicas' credits, so each hand-over in vain would stop the group for as long.
+**The fix** (`replica/canvass.go`, and now part of [one ranking](../ranking-leaders.md)). S140's rule doesn't carry over: a new leader holds all entries for 5 s while it waits for the silent replicas' credits, so each hand-over in vain would stop the group for as long.
 So while the replicas that it doesn't hear could make a roomy majority, a leader has its followers ask around, and gives way only to one that such a majority has just answered. They must ask, since a replica that
 still hears its leader says nothing to the others. A follower that hands the lead back isn't tried again for a minute.
 
