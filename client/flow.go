@@ -95,6 +95,7 @@ type call struct {
 	orphaned  bool          // the call before it had expired when the latest attempt was sent
 	wasFirst  bool          // all calls before it had ended by then
 	acksAll   bool          // it was alone at its latest attempt, which so acknowledged all earlier outcomes
+	badStamp  bool          // its latest attempt has ended with that refusal
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
 }
@@ -103,9 +104,10 @@ func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
 
 // withdraws reports whether a call's resends ask the grid to stop it for good. A group that has been down doesn't trust its own
 // clock for that, and would only refuse the stamp, which ends no doubt. Only the first call does, since a later one would
-// expire all before it, and it takes a gap to free the rest.
+// expire all before it, and it takes a gap to free the rest. A withdrawal also ends a deferred reply. So while its
+// caller waits, a call is withdrawn only straight after that refusal: any other attempt may have run.
 func (l *link) withdraws(c *call) bool {
-	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeTTL && (c.done == nil || c.refusal == outcome.BadStamp)
+	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeTTL && (c.done == nil || c.badStamp)
 }
 
 // needsFreshStamp reports whether a call that no attempt can run has waited so long that the grid might find it too old. A stamp belongs
@@ -290,6 +292,7 @@ func (l *link) send(c *call) {
 	if l.withdraws(c) {
 		beginBy = withdrawn
 	}
+	c.badStamp = false
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
@@ -319,6 +322,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	l.forgetAttempt(c)
 	f.noteLimit(o)
 	l.noteEra(f, o.Era)
+	c.badStamp = o.Code == outcome.BadStamp
 	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
 	if o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run

@@ -28,7 +28,7 @@ func compileTypeScript(t *testing.T) string {
 // L810, L890, S806, S816, S913, S915, P813, S941, P942, S943, S944, L1120, S1122, S1820.
 func TestTheTypeScriptClientAgainstAModel(t *testing.T) {
 	dir := compileTypeScript(t)
-	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "pausedLater", "patience", "backlog", "resentBurst", "doubtInAFlood", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt", "refusedThoughItsReplyIsDeferred"} {
+	for _, scenario := range []string{"faults", "acknowledgements", "poll", "silence", "oddText", "slowReply", "slowBody", "manyBodies", "pausedInABody", "clock", "ownClock", "paused", "pausedLater", "patience", "backlog", "resentBurst", "doubtInAFlood", "lowRate", "clockAndWait", "shortLived", "sideBySide", "oldDoubt", "refusedThoughItsReplyIsDeferred", "outageThoughItsReplyIsDeferred"} {
 		for _, host := range []string{"node", "browser"} {
 			t.Run(scenario+" in "+host, func(t *testing.T) { runModel(t, dir, scenario, host) })
 		}

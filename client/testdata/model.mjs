@@ -368,6 +368,19 @@ await {
     want(await finish(connect(30_000).text("s", "m", "1")), "late");
   },
 
+  // L2210: as that, but the twin's group then goes down, for so long that the client tries to retract the call.
+  async outageThoughItsReplyIsDeferred() {
+    const service = new Service(), client = connect(600_000);
+    let backAt = 0, ended = false;
+    globalThis.fetch = async (_, request) => {
+      if (request.body === "2" && backAt === 0) [backAt] = [now + 200_000, service.serve(request)];
+      if (now < backAt) return respond(refusal("unavailable"));
+      ended ||= request.headers["Meridian-Call"].split("/")[1] === "2" && request.headers["Meridian-Deadline"] === "1";
+      return respond(ended ? { kind: "outcome_unknown", code: "no_reply", retryable: false } : service.serve(request));
+    };
+    want([await finish(client.text("s", "m", "1")), await finish(client.text("s", "m", "2")), backAt > 0], "1,2,true");
+  },
+
   // P1526: outages of up to an hour begin at any request. In every other run, a request that is refused has an unseen twin, which comes at any time.
   async manyOutages() {
     for (let run = 1; run <= 300; run++) {

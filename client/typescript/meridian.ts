@@ -220,7 +220,7 @@ export class Client {
     const { answer: record, age } = await this.withdraw(flow, identity.replace(/\/\d+/, `/${number}`), number - 1, wait);
     const code = "problem" in record && record.problem.code;
     if (code === (isFirst ? "unknown_session" : "gap") || (code === "gap" && flow.start > 0)) { // the record may be an earlier lease's
-      const { answer } = await this.withdraw(flow, this.identify(flow, flow.used + 1), flow.used, wait);
+      const { answer } = await this.withdraw(flow, this.identify(flow, flow.used + 1), flow.used, wait, true);
       if ("reply" in answer || answer.problem.detail !== deadlinePassed || age() > idleMs) return false;
       flow.owed = false;
     } else if (code !== "unknown_session") {
@@ -231,9 +231,9 @@ export class Client {
   }
 
   /** Sends a withdrawal until its service answers, or the time is up. With the answer comes the age of the request that got it. */
-  private async withdraw(flow: Flow, identity: string, received: number, wait: Wait): Promise<{ answer: Answer; age: () => number }> {
+  private async withdraw(flow: Flow, identity: string, received: number, wait: Wait, awaited = false): Promise<{ answer: Answer; age: () => number }> {
     for (let attempt = 0; ; attempt++) {
-      const age = stopwatch(), answer = await this.post(flow, { path: flow.path, identity, received, inDoubt: true, withdrawn: true }, attempt, wait);
+      const age = stopwatch(), answer = await this.post(flow, { path: flow.path, identity, received, inDoubt: true, withdrawn: true, awaited }, attempt, wait);
       if ("reply" in answer || !answer.problem.retryable || answer.problem.code === "gap" || !(await pause(attempt, wait))) return { answer, age };
     }
   }

@@ -226,6 +226,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 ## A timeout ran through a fault, or rested on a clock
 
 - [L18](L18-deferred-reply-runs-out-in-an-outage.md): the time for a deferred reply ran out through an outage.
+- [L2210](L2210-our-clients-ended-a-reply-that-they-waited-for.md): our own clients ended a deferred reply for which their callers still waited.
 - [L1642](L1642-a-busy-groups-pauses-look-like-work.md): a busy group's pauses looked like work, and used up a deferred reply.
 - [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
 - [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
@@ -441,6 +442,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [H1260](H1260-a-former-owner-is-believed-for-good.md): a group is believed for good about a service that has left it.
 - [K56](K56-a-private-address-is-told-from-an-unused-one.md): a private address could be told from an unused one.
 - [H1262](H1262-an-address-that-has-been-open.md): one that has been open still can.
+- [H2211](H2211-a-closed-service-still-gave-its-era.md): one that had been closed still gave its era to another tenant.
 - [H1401](H1401-a-burst-told-a-private-address.md): a burst still told a private address from an unused one.
 - [S1402](S1402-groups-disagreed-on-a-closed-service.md): groups disagreed on a service that an earlier build had closed.
 - [H1400](H1400-a-backup-holds-the-key-for-deeds.md): every backup held the registry's key for deeds.

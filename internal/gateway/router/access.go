@@ -46,6 +46,15 @@ func mayBeKnown(c *Call) bool {
 
 func (g *gate) admits(c grid.Caller) bool { return c.Operator() || g.access.Admits(c.Tenant()) }
 
+// letsIn reports whether a call may join the queue without a newer row. Another tenant's question for an era may not: no group
+// judges a question, so nothing else would tell the router that the service has been closed.
+func (g *gate) letsIn(c *Call) bool {
+	if c.Eras == AsksForEra {
+		return c.Caller.Operator() || g.access.GetTenant() == string(c.Caller.Tenant())
+	}
+	return g.admits(c.Caller)
+}
+
 func (t *tracker) holdStranger(s *service, in *Call, done func(Outcome)) {
 	c := *in
 	if s.hidesFrom(c.Caller) {
@@ -67,10 +76,12 @@ func (t *tracker) judgeStrangers(s *service, found bool) {
 	s.strangers = nil
 	for _, w := range waiting {
 		switch {
-		case s.admits(w.call.Caller):
+		case s.letsIn(&w.call):
 			t.accept(&w.call, w.done)
 		case w.since > s.lookedUp:
 			s.strangers = append(s.strangers, w)
+		case s.admits(w.call.Caller):
+			t.enter(&w.call, w.done, true)
 		case found:
 			s.shutOut(w)
 		default:

@@ -137,8 +137,9 @@ func (t *tracker) accept(in *Call, done func(Outcome)) {
 	t.enter(in, done, false)
 }
 
-// enter puts a call in its service's queue. One that is known to have run, or is under way, needs no access.
-func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
+// enter puts a call in its service's queue. It needs no access if it is under way, or cleared: a call that is known to have run,
+// or a question that a lookup has just let in.
+func (t *tracker) enter(in *Call, done func(Outcome), cleared bool) {
 	if t.resigned {
 		done(returned(in.Tag, in.Body, false))
 		return
@@ -147,7 +148,7 @@ func (t *tracker) enter(in *Call, done func(Outcome), hasRun bool) {
 	id := flowID{s, in.Session}
 	f := s.flows.find(in.Session)
 	c := f.call(in.Number)
-	if s.id != 0 && c == nil && !hasRun && !s.admits(in.Caller) {
+	if s.id != 0 && c == nil && !cleared && !s.letsIn(in) {
 		t.holdStranger(s, in, done)
 		return
 	}

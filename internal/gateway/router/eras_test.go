@@ -196,3 +196,27 @@ func TestAQuestionShowsNothingOfAPrivateService(t *testing.T) {
 	s.resolved(closed)
 	s.wantOutcomes("b:unknown_address/0 b:unknown_address/0")
 }
+
+// H2211. No group judges a question, so nothing but a lookup tells the router of a close.
+func TestAQuestionForAServiceThatHasBeenClosedFindsNoAddress(t *testing.T) {
+	s, listed := newScript(t), row("b", 0, 1)
+	listed.Access = &control.Access{Tenant: "acme", OpenToAll: true}
+	s.question("b")
+	s.resolved(listed)
+	s.giveEras("0[b]", &control.Eras{Eras: []uint64{60}})
+	s.wantOutcomes("b:replied/60")
+
+	s.question("b")
+	s.resolved(listed)
+	s.wantOutcomes("b:replied/60")
+
+	s.question("b") // with no answer to the lookup, the last row holds
+	s.pass(scriptTimeout)
+	s.take(grid.FrameAsk)
+	s.wantOutcomes("b:replied/60")
+
+	listed.Access = &control.Access{Tenant: "acme", WasOpen: true}
+	s.question("b")
+	s.resolved(listed)
+	s.wantOutcomes("b:unknown_address/0")
+}
