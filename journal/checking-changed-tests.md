@@ -510,3 +510,23 @@ Three kinds of new test could have failed when the machine stalled. None had bee
 | `admin`: plans and the autopilot after a move | A question times out after 700 ms | They run under `synctest`, and the waits must be exact |
 | `TestAPauseWithinWorkIsIdle` | Four busy threads hide half of the pause if a sample is 100 ms late | Three of them stop before the last sample. It also bounds the time between samples, and fails if there are none |
 | `TestHandshakesMayTakeLongerAsSilencesMay` | A stall of 2 s makes a silence that the client should not bear | It begins again only if its server has measured a round trip of 2 s, not 1 |
+
+## The changes from `4810e2f4` to `fe3362ad`
+
+A model that had written none of them read the changed tests and checks. Of the deleted files on pulses, hitches, roll calls, the idle meter, the repair and `tools/plot` it read only the tests' names, since their rules are gone.
+A ticket whose client is silent now ends after 10 minutes, not 2. So a test that still waited a little over 2 minutes could no longer fail.
+
+| change | as strict as its new rule? | now |
+|---|---|---|
+| The simulation's audit excuses `NoReply` once a client has waited 7/8 of `SessionTTL` | **No.** It excused scenarios too, whose clients ask all along | Only runs with random faults have the excuse. There it is still wider than the rule, since the audit doesn't know when a service last heard its client |
+| The simulation's outages of deferred replies last 140 s | **No.** All of them passed with a host that ignores resends | `TestAClientThatAsksKeepsItsReplyForLongerThanASessionLasts` fails with that host |
+| `TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot`, `TestACallStaysOpenWhileItsTimeoutsHandlerTraps` | **No.** They waited 130 s and 4 minutes | They wait 20 minutes. The first fails if a ticket doesn't wait for the work that serves it |
+| `TestAReplyThatWaitsForNewsOutlastsAPauseOfItsGroup` | **No.** It gave the client 110 s after the pause, and the rule gives 5 minutes | It waits 298 s |
+| The check from outside doesn't ask whether a timeout came early, once any clock has been stepped | **No.** That held for the rest of the run | It asks again from a moment at which services' times must be right, with 20 s of slack. A planted violation shows that. No full run has tried it |
+| `TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected` looked only at the first answer | Nearly | It checks all answers |
+| The sandbox's fingerprint and the recording are skipped while format 27 has none | For an unreleased format, yes. `TestTheReleasedFormatsStayRecorded` demands them only once `deploy/release-commit` names the release, so nothing stops a release without them | |
+| The test of moves in a rollout follows any number of aborts "to switch to another build", not one | Wider, and no comment says why. The move must still end in the right place | |
+| `known_issues_test.go` matches bugs, not tests, and no longer reads the README | Yes. The documents no longer name tests, and the README only links to the list. It still checks both ways | |
+| A restore on a machine with a slow clock is tested only with no word for the clocks | Yes. With that word, D93 rests on it | |
+| Tests of the bridge and `--via` | Yes. Kills at each step and a crash before the rollout are still tested, from 4810e2f4 | |
+| Lineages, past timers, plans, eras in the router and the clients' models, the autopilot's pauses | As strict, or stricter | |

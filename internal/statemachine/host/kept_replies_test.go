@@ -77,7 +77,7 @@ func TestAResendGetsALargeReplyAfterADeleteOnFullDisks(t *testing.T) {
 
 // In each case the service replies in the first turn that it gets.
 func TestTheTimeForADeferredReplyDoesNotRunWhileItsServiceMayNot(t *testing.T) {
-	const outage = grid.OverdueReply + 10*time.Second
+	const outage = 2*grid.SessionTTL + 10*time.Second
 	t.Run("a freeze that ends in an abort", func(t *testing.T) {
 		g := newBench(t)
 		g.relayToFar(func(sandbox.Host) error { return nil })
@@ -174,7 +174,7 @@ func TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected(t *testing.T) {
 	resend := grid.ClientCall{To: far, Epoch: 2, Number: 1, FirstSent: first, Method: []byte("transfer")}
 	g.host.Deliver(resend.Append(nil))
 	g.wait(time.Millisecond)
-	g.expect(g.answers[0].Status == grid.Expired, "true")
+	g.expect(g.told(), "1 expired the service is deleted, and its records were lost with its group. It can tell that a call has not run only by one of its eras")
 }
 
 // An export has a service's data, and so any tickets that it has stored. It doesn't have the count of its tickets.
@@ -289,7 +289,7 @@ func TestAReplyThatWaitsForNewsOutlastsAPauseOfItsGroup(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "defer")
 	g.wait(time.Hour)
-	g.passSeconds(grid.OverdueReply * 11 / 12)
+	g.passSeconds(grid.SessionTTL/2 - 2*time.Second)
 	g.expect(g.host.rows[a].service.tickets.Len(), "1")
 }
 

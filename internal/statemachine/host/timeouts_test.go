@@ -88,7 +88,7 @@ func TestACallStaysOpenWhileItsTimeoutsHandlerTraps(t *testing.T) {
 	g, p := newPoller(t, time.Second)
 	p.onTimeout = func() error { return sandbox.ErrTrap }
 	g.client(1, g.now, "poll")
-	g.passSeconds(2 * grid.OverdueReply)
+	g.passSeconds(2 * grid.SessionTTL)
 	g.restart()
 	g.expect(g.told(), "")
 	g.expect(strings.Contains(g.host.describeFailures(nil)[0], `the timeout handler "give up" has failed`), "true")

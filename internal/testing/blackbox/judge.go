@@ -93,7 +93,7 @@ func (j *judge) responses(c *Call) {
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
 		case a.Result == NoReply && c.Method != "never" && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "its reply was lost: %v", c)
-		case a.Result == NoReply && a.Ended-c.sent() < replyTTL-clockError && j.clocksWereRight(a.Ended) && !service.doomedBy(a.Ended):
+		case a.Result == NoReply && j.endedEarly(Period{c.sent(), a.Ended}) && !service.doomedBy(a.Ended):
 			j.broken(Limits, "its service was not given the time to reply: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)

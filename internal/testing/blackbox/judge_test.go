@@ -286,6 +286,10 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"an outcome is lost with no retirement", HonestError, func(s *scenario) { s.entry("a", testservice.Replied).Kind = testservice.Lost }},
 		{"a call is rejected for a retired group that neither end was on", NoReject, func(s *scenario) { s.rejectForRetirement(7) }},
 		{"a reply that was put off is given up early", Limits, func(s *scenario) { s.add("silence", "b", "never", "", Attempt{Result: NoReply}) }},
+		{"a reply that was put off is given up early, long after wrong clocks", Limits, func(s *scenario) {
+			s.WrongClocks, s.RightTimes = []Period{{-time.Hour, 1}}, []Period{{s.clock, s.clock + 1}}
+			s.add("silence", "b", "never", "", Attempt{Result: NoReply})
+		}},
 		{"a call to a live group is refused during a flood", NoReject, func(s *scenario) {
 			s.Floods = []Flood{{Period{0, time.Hour}, 0, []string{"b"}}}
 			s.add("refused", "east", "transfer", "main 1 west main", Attempt{Result: Reject, Body: "no room", Epoch: 1})

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -120,6 +121,18 @@ const clockError = time.Second
 
 func (j *judge) clocksWereRight(until time.Duration) bool {
 	return !(Period{0, until}).overlapsAny(j.WrongClocks)
+}
+
+// endedEarly reports whether a reply that was open for this period has had less than its replyTTL. A service's time may jump
+// while clocks are wrong, so after a step this can be told again only from a moment at which that time had to be right.
+func (j *judge) endedEarly(open Period) bool {
+	if j.clocksWereRight(open.To) {
+		return open.To-open.From < replyTTL-clockError
+	}
+	healed := slices.ContainsFunc(j.RightTimes, func(right Period) bool {
+		return right.From <= open.From && !(Period{right.From, open.To}).overlapsAny(j.WrongClocks)
+	})
+	return healed && open.To-open.From < replyTTL-2*rightTime
 }
 
 // offset returns how far a service's time was from the true time when it ran a call, if it did and replied.

@@ -20,6 +20,8 @@ type clients struct {
 	outcomes []*outcome // of tasks
 	attempts []attempt  // by serial number, in a wide seed
 	forgot   bool       // some deferred reply will never be given
+
+	metFaults bool // random ones, which may keep a client from its service for any time
 }
 
 // A session is one client's calls to one service.

@@ -37,7 +37,10 @@ func (s *simulation) conclude() {
 
 	s.checkMoves()
 	s.checkUndone()
-	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled, sessionTTL: s.shared.Client.SessionTTL.Get()}
+	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}
+	if s.clients.metFaults {
+		a.sessionTTL = s.shared.Client.SessionTTL.Get()
+	}
 	if s.setup.wide != nil {
 		a.metDeadGroup = s.metDestroyedGroup
 		a.metFullDisks = func(c *service) bool { return s.met(c, func(g *group) bool { return g.diskShort }) }

@@ -177,6 +177,21 @@ func TestADeferredReplyWaitsWhileADestinationHasNotHeardOfACommit(t *testing.T) 
 	}
 }
 
+// The other outages here are shorter than the time after which a client is taken to have left.
+func TestAClientThatAsksKeepsItsReplyForLongerThanASessionLasts(t *testing.T) {
+	scenario(t, calm(2, 1), func(s *simulation) {
+		service := s.deployOn(0)[0]
+		c := s.askPatiently(service)
+		s.pass(grid.SessionTTL / 2)
+		s.move(service, 1)
+		s.killGroup(s.groups[1])
+		s.Leap(2 * grid.SessionTTL)
+		s.restart(s.groups[1].members)
+		s.pass(grid.SessionTTL / 2)
+		s.expectOpenUntilWithdrawn(c)
+	})
+}
+
 func TestATimeoutGivesItsReplyThroughAMoveAndAPowerCut(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		const wait = grid.OverdueReply + time.Minute

@@ -90,7 +90,7 @@ func (s *simulation) fillSome() {
 // unleash runs the calls, the orders and the faults of the setup.
 func (s *simulation) unleash(d time.Duration) {
 	s.fillSome()
-	s.hostile, s.lively = true, true
+	s.hostile, s.lively, s.clients.metFaults = true, true, true
 	lively := func() bool { return s.lively }
 	s.chatter(s.setup.callGap, lively)
 	s.maySurge(d)
