@@ -1,5 +1,7 @@
 # The rules that paced moves in 4810e2f4
 
+These are the rules of 4810e2f4. [One budget of time](one-budget.md) has since replaced its rates, its slowdown and its verdicts.
+
 The manual once had all of these. [It now has](../docs/pacing.md) only what an operator needs.
 
 ## Which moves run
@@ -17,7 +19,7 @@ For each of four classes, a group has room for 512 moves and 256 MiB to leave, o
 - Older orders go first. An order's large copies start at once. Among its other moves, those go first that take the most load off their source for what they cost.
 - A move of up to 32 MiB is mirrored for as long as it runs, which costs its calls time. So only 32 MiB of each such class are copied at once, and each move that ends lets another start.
   A move that has stopped making progress, or whose order names a rate, doesn't count toward those 32 MiB.
-- An order starts slowly ([why](orders-on-small-machines.md)). At first a batch of 4 MiB starts every 150 ms, or sooner if the last has ended, and about four batches run at once. A move counts for more than its bytes here, to allow for its messages. Every 100 ms each group [raises a batch's size](../internal/replica/slowdown.go) by a quarter, or lowers it by a quarter if its callers are [delayed](#how-fast-they-go).
+- An order starts slowly ([why](orders-on-small-machines.md)). At first a batch of 4 MiB starts every 150 ms, or sooner if the last has ended, and about four batches run at once. A move counts for more than its bytes here, to allow for its messages. Every 100 ms each group raises a batch's size by a quarter, or lowers it by a quarter if its callers are [delayed](#how-fast-they-go).
   After they have been delayed once, it rises half as fast. A batch's least size grows to 8 MiB in the first 3 s. Moves out of an overloaded group have the whole 32 MiB at once, as do those by which the autopilot relieves a hot one.
 - A destination has its room back only when it has checked such a move's state after the commit. So moves arrive no faster than it can check them.
 - A large copy waits for a better move at either of its groups. That is one which takes away over four times as much load for each byte, is making progress, and is large too or relieves an overloaded group. A copy whose order names a rate waits only for large ones. A large copy that is only being staged is held back for any large or busy move.
@@ -27,9 +29,9 @@ For each of four classes, a group has room for 512 moves and 256 MiB to leave, o
 
 Copies go as fast as they can without delaying calls ([why](one-rate.md)). Each leader times its entries, from the proposal until the results may leave.
 Its callers are *delayed* if the mean over 100 ms is 1.5 times the usual, at least 2 ms longer, and higher than nine in ten of the usual means. They are also delayed if every entry of those 100 ms has left calls waiting.
-The [usual means](../internal/replica/transfer/waits.go) are those of the 5 s before the moves. They rise slowly if delays go on when copies are at their slowest ([why](delays-that-copies-do-not-cause.md)). A group that has had no call for a second is not delayed.
+The usual means are those of the 5 s before the moves. They rise slowly if delays go on when copies are at their slowest ([why](delays-that-copies-do-not-cause.md)). A group that has had no call for a second is not delayed.
 
-Each replica of the destination keeps [one rate](../internal/replica/transfer/rate.go) for the source and one for its own group, and copies at the lower:
+Each replica of the destination keeps one rate for the source and one for its own group, and copies at the lower:
 
 - It starts at 32 MiB/s. Every 100 ms it falls by a quarter or more if that group's callers are delayed. Otherwise it rises by a quarter, if at least half of it is being used.
 - It stays above 32 MiB/s, so that every move ends. It stays above 128 MiB/s for a copy whose mirror has started, or that relieves an overloaded group, since callers suffer until it ends.

@@ -32,7 +32,6 @@ const (
 	SnapshotRequest_STEP_DESCRIBE    SnapshotRequest_Step = 3
 	SnapshotRequest_STEP_READ        SnapshotRequest_Step = 4
 	SnapshotRequest_STEP_RELEASE     SnapshotRequest_Step = 5   // a replica also does this when it has not been asked for a minute
-	SnapshotRequest_STEP_WAITS       SnapshotRequest_Step = 700 // the group's leader is to say whether its callers have been delayed since it was last asked
 	SnapshotRequest_STEP_HOLD        SnapshotRequest_Step = 800 // the group's leader is to hold back its answers to clients from when it hears of the cut
 	SnapshotRequest_STEP_RESUME      SnapshotRequest_Step = 801 // all groups have logged the cut, so it is to send them
 )
@@ -46,7 +45,6 @@ var (
 		3:   "STEP_DESCRIBE",
 		4:   "STEP_READ",
 		5:   "STEP_RELEASE",
-		700: "STEP_WAITS",
 		800: "STEP_HOLD",
 		801: "STEP_RESUME",
 	}
@@ -57,7 +55,6 @@ var (
 		"STEP_DESCRIBE":    3,
 		"STEP_READ":        4,
 		"STEP_RELEASE":     5,
-		"STEP_WAITS":       700,
 		"STEP_HOLD":        800,
 		"STEP_RESUME":      801,
 	}
@@ -644,8 +641,7 @@ type SnapshotRequest struct {
 	Replica uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	Cut     uint64                 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	Step    SnapshotRequest_Step   `protobuf:"varint,4,opt,name=step,proto3,enum=meridian.v1.SnapshotRequest_Step" json:"step,omitempty"`
-	Slowest bool                   `protobuf:"varint,700,opt,name=slowest,proto3" json:"slowest,omitempty"` // for STEP_WAITS: the backup can't slow down any more
-	Hold    *durationpb.Duration   `protobuf:"bytes,800,opt,name=hold,proto3" json:"hold,omitempty"`        // for STEP_HOLD: the longest that an answer may wait. A STEP_CUT must have it too
+	Hold    *durationpb.Duration   `protobuf:"bytes,800,opt,name=hold,proto3" json:"hold,omitempty"` // for STEP_HOLD: the longest that an answer may wait. A STEP_CUT must have it too
 	// For STEP_READ:
 	From     []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	End      []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"` // empty for none
@@ -715,13 +711,6 @@ func (x *SnapshotRequest) GetStep() SnapshotRequest_Step {
 	return SnapshotRequest_STEP_UNSPECIFIED
 }
 
-func (x *SnapshotRequest) GetSlowest() bool {
-	if x != nil {
-		return x.Slowest
-	}
-	return false
-}
-
 func (x *SnapshotRequest) GetHold() *durationpb.Duration {
 	if x != nil {
 		return x.Hold
@@ -769,14 +758,14 @@ type SnapshotResponse struct {
 	Leads    bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
 	Busy     bool                   `protobuf:"varint,7,opt,name=busy,proto3" json:"busy,omitempty"`         // for STEP_PREPARE: a cut would now have to wait for a checkpoint
 	Snapshot *GroupSnapshot         `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // for STEP_DESCRIBE; unset while the replica is on its way to the cut
-	Delayed  bool                   `protobuf:"varint,700,opt,name=delayed,proto3" json:"delayed,omitempty"` // for STEP_WAITS
 	Holds    bool                   `protobuf:"varint,800,opt,name=holds,proto3" json:"holds,omitempty"`     // for STEP_HOLD, STEP_CUT and STEP_RESUME: no answer from after the cut has left before it might
 	Unready  bool                   `protobuf:"varint,801,opt,name=unready,proto3" json:"unready,omitempty"` // for STEP_UNSPECIFIED: it may not reach the cut
 	// For STEP_READ:
-	Unchanged     bool   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	Pairs         []byte `protobuf:"bytes,4,opt,name=pairs,proto3" json:"pairs,omitempty"`
-	Next          []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`       // where the pairs end, if that is before the end that was asked for
-	Version       []byte `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"` // names the replica's files that hold these keys
+	Unchanged     bool                 `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Rest          *durationpb.Duration `protobuf:"bytes,701,opt,name=rest,proto3" json:"rest,omitempty"` // before the next read, for the sake of the group's calls
+	Pairs         []byte               `protobuf:"bytes,4,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Next          []byte               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`       // where the pairs end, if that is before the end that was asked for
+	Version       []byte               `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"` // names the replica's files that hold these keys
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,13 +821,6 @@ func (x *SnapshotResponse) GetSnapshot() *GroupSnapshot {
 	return nil
 }
 
-func (x *SnapshotResponse) GetDelayed() bool {
-	if x != nil {
-		return x.Delayed
-	}
-	return false
-}
-
 func (x *SnapshotResponse) GetHolds() bool {
 	if x != nil {
 		return x.Holds
@@ -858,6 +840,13 @@ func (x *SnapshotResponse) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *SnapshotResponse) GetRest() *durationpb.Duration {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
 }
 
 func (x *SnapshotResponse) GetPairs() []byte {
@@ -1170,42 +1159,39 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\fBackupOrigin\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\x04R\x03cut\"\x82\x04\n" +
+	"\x03cut\x18\x03 \x01(\x04R\x03cut\"\xe6\x03\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x125\n" +
-	"\x04step\x18\x04 \x01(\x0e2!.meridian.v1.SnapshotRequest.StepR\x04step\x12\x19\n" +
-	"\aslowest\x18\xbc\x05 \x01(\bR\aslowest\x12.\n" +
+	"\x04step\x18\x04 \x01(\x0e2!.meridian.v1.SnapshotRequest.StepR\x04step\x12.\n" +
 	"\x04hold\x18\xa0\x06 \x01(\v2\x19.google.protobuf.DurationR\x04hold\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\fR\x03end\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18\b \x01(\fR\tknownHash\x12#\n" +
-	"\rknown_version\x18\t \x01(\fR\fknownVersion\"\xa3\x01\n" +
+	"\rknown_version\x18\t \x01(\fR\fknownVersion\"\x9a\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTEP_PREPARE\x10\x01\x12\f\n" +
 	"\bSTEP_CUT\x10\x02\x12\x11\n" +
 	"\rSTEP_DESCRIBE\x10\x03\x12\r\n" +
 	"\tSTEP_READ\x10\x04\x12\x10\n" +
-	"\fSTEP_RELEASE\x10\x05\x12\x0f\n" +
-	"\n" +
-	"STEP_WAITS\x10\xbc\x05\x12\x0e\n" +
+	"\fSTEP_RELEASE\x10\x05\x12\x0e\n" +
 	"\tSTEP_HOLD\x10\xa0\x06\x12\x10\n" +
-	"\vSTEP_RESUME\x10\xa1\x06\"\xa3\x02\n" +
+	"\vSTEP_RESUME\x10\xa1\x06\"\x06\b\xbc\x05\x10\xbc\x05J\x06\b\xbc\x05\x10\xbd\x05\"\xc0\x02\n" +
 	"\x10SnapshotResponse\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x12\n" +
 	"\x04busy\x18\a \x01(\bR\x04busy\x126\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x1a.meridian.v1.GroupSnapshotR\bsnapshot\x12\x19\n" +
-	"\adelayed\x18\xbc\x05 \x01(\bR\adelayed\x12\x15\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x1a.meridian.v1.GroupSnapshotR\bsnapshot\x12\x15\n" +
 	"\x05holds\x18\xa0\x06 \x01(\bR\x05holds\x12\x19\n" +
 	"\aunready\x18\xa1\x06 \x01(\bR\aunready\x12\x1c\n" +
-	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x14\n" +
+	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12.\n" +
+	"\x04rest\x18\xbd\x05 \x01(\v2\x19.google.protobuf.DurationR\x04rest\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\fR\aversion\"\xf9\x01\n" +
+	"\aversion\x18\x06 \x01(\fR\aversionJ\x06\b\xbc\x05\x10\xbd\x05\"\xf9\x01\n" +
 	"\rGroupSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x125\n" +
 	"\astreams\x18\x02 \x03(\v2\x1b.meridian.v1.StreamPositionR\astreams\x121\n" +
@@ -1273,13 +1259,14 @@ var file_api_v1_backups_proto_depIdxs = []int32{
 	0,  // 13: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
 	13, // 14: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
 	9,  // 15: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	10, // 16: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	11, // 17: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 16: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
+	10, // 17: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	11, // 18: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }

@@ -41,7 +41,6 @@ type cut struct {
 	number   uint64
 	replicas int
 	workers  int
-	paced    bool
 	holds    bool // the grid can hold answers
 	lessons  *lessons
 	groups   []*cutGroup   // the registry last
@@ -64,7 +63,7 @@ type cutGroup struct {
 }
 
 func newCut(g Grid, begun *apiv1.BackupResponse, o Options, learned *lessons) *cut {
-	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce, paced: o.BytesPerSecond > 0}
+	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce}
 	if c.holds, c.lessons = begun.HoldsAnswers, learned; o.Workers == 1 {
 		c.workers = 1
 	}
@@ -117,9 +116,6 @@ func (g *cutGroup) node(replica uint32) grid.NodeID {
 // only a replica that has been read before can tell what is unchanged without reading it.
 // If no follower will do it names the leader, and only then a replica that may not reach the cut.
 func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
-	if c.paced {
-		c.delays(ctx, g, false) // so that its leader doesn't take the waits during the cut for the usual
-	}
 	enlist := func(replica uint32) {
 		if _, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_PREPARE); err == nil {
 			g.setHolders(append(g.holding(), replica))

@@ -28,7 +28,7 @@ type Grid interface {
 // Options tune a backup. Zero picks a default.
 type Options struct {
 	Full           bool  // share nothing with earlier backups
-	BytesPerSecond int64 // the most that are read from each group: see pace. By default as many as it can give, whatever its callers pay
+	BytesPerSecond int64 // the most that are read from each group, within its budget of time. By default as many as it can give, whatever its callers pay
 	ChunkBytes     int
 	// Workers is how many groups are read at once, and how many pages of each. With 1, all is done on the caller's goroutine.
 	Workers int

@@ -10,6 +10,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +32,7 @@ type upload struct {
 	place   place.Place
 	id      string // of the backup
 	options Options
-	pace    *pace
+	ceiling *rate.Limiter // or nil for a backup with no limit
 	warned  sync.Once
 
 	known []chunk // in order. One without an object only marks where a range begins
@@ -80,9 +83,9 @@ func (u *upload) distrust(ctx context.Context, err error) {
 // run reads all from one replica, since part of a state is each replica's own. If that one fails, what it has sent spares the next most of the work.
 func (u *upload) run(ctx context.Context) (Group, error) {
 	defer u.cut.release(ctx, u.group)
-	var stopPace func()
-	u.pace, stopPace = u.startPace(ctx)
-	defer stopPace()
+	if ceiling := u.options.BytesPerSecond; ceiling > 0 {
+		u.ceiling = rate.NewLimiter(rate.Limit(ceiling), 2*u.options.ChunkBytes)
+	}
 	for {
 		x, err := u.readAll(ctx)
 		if err == nil {
@@ -171,17 +174,30 @@ func (u *upload) read(ctx context.Context, s span, known chunk, maxBytes int, wr
 	if err != nil {
 		return nil, setback{err}
 	}
-	readBytes := len(page.Pairs)
+	readAt, readBytes := time.Now(), len(page.Pairs)
 	if page.Unchanged {
 		readBytes = known.Bytes
 	}
 	if err = write(s, known, page); err == nil {
-		err = u.pace.wait(ctx, readBytes)
+		err = u.rest(ctx, readAt.Add(page.Rest.AsDuration()), readBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return page.Next, nil
+}
+
+// rest follows a read. It lasts for as long as the replica's budget asks, and keeps to the operator's rate.
+func (u *upload) rest(ctx context.Context, until time.Time, bytes int) error {
+	if u.ceiling == nil {
+		return nil
+	}
+	if rest := time.Until(until); rest > 0 {
+		if err := u.cut.grid.Sleep(ctx, rest); err != nil {
+			return err
+		}
+	}
+	return u.ceiling.WaitN(ctx, min(bytes, u.ceiling.Burst()))
 }
 
 // share takes over an unchanged chunk if it can be read. Otherwise it stores the chunk's span again.

@@ -41,7 +41,7 @@ type cutSnapshot struct {
 
 func isLeadersStep(q *apiv1.SnapshotRequest) bool {
 	switch q.GetStep() {
-	case apiv1.SnapshotRequest_STEP_HOLD, apiv1.SnapshotRequest_STEP_CUT, apiv1.SnapshotRequest_STEP_RESUME, apiv1.SnapshotRequest_STEP_WAITS:
+	case apiv1.SnapshotRequest_STEP_HOLD, apiv1.SnapshotRequest_STEP_CUT, apiv1.SnapshotRequest_STEP_RESUME:
 		return true
 	}
 	return false
@@ -52,8 +52,6 @@ func (r *Replica) onSnapshotRequest(q *apiv1.SnapshotRequest, done func(*control
 	switch {
 	case isLeadersStep(q) && r.leader == nil:
 		done(notLeading())
-	case q.Step == apiv1.SnapshotRequest_STEP_WAITS:
-		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Delayed: r.leader.backupWaits.ask(r.world.Elapsed(), q.Slowest)}})
 	case isLeadersStep(q):
 		r.leader.stepCut(q, done)
 	case !r.node.Trusted() && q.Step <= apiv1.SnapshotRequest_STEP_PREPARE:
@@ -89,7 +87,9 @@ func (b *backups) serve(q *apiv1.SnapshotRequest, done func(*control.Report)) {
 		done(b.progress(s, q))
 	case q.Step == apiv1.SnapshotRequest_STEP_READ:
 		b.reader.Do(func() {
+			began := world.SpareClock(b.a.r.world)
 			report := b.read(pinned, q)
+			b.a.r.chargeBackup(began, report.Snapshot)
 			done(report)
 			(&store.Page{Pairs: report.Snapshot.GetPairs()}).Release()
 		})

@@ -123,7 +123,7 @@ func (a *applier) applied(bytes int, observations *control.Observations) {
 	if observations.GetPinImage() {
 		a.cutImage()
 	}
-	a.r.server.Strain.Set(a.r.world.Elapsed(), observations.GetStrain())
+	a.r.account.Granted(a.r.world.Elapsed(), grantIn(observations))
 	a.r.provideMemory()
 	a.maybeCheckpoint()
 }

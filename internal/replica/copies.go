@@ -25,9 +25,8 @@ func (r *Replica) onCopies(copies []transfer.Status) {
 }
 
 func (r *Replica) logCopy(a transfer.Account) {
-	r.cfg.Log.Info("copying", "move", a.Move, "mib", a.Bytes>>20, "ms", a.Took.Milliseconds(), "ms_by_rate", a.Paced.Milliseconds(),
-		"ms_writing", a.Writing.Milliseconds(), "rounds", a.Rounds, "pages", a.Pages, "source_delayed", a.SourceDelayed,
-		"destination_delayed", a.DestinationDelayed, "refusals", a.Refusals, "slow_senders", a.SlowSenders)
+	r.cfg.Log.Info("copying", "move", a.Move, "mib", a.Bytes>>20, "ms", a.Took.Milliseconds(), "share_percent", int(100*a.Share),
+		"ms_writing", a.Writing.Milliseconds(), "rounds", a.Rounds, "pages", a.Pages, "source_rests", a.SourceRests, "refusals", a.Refusals, "slow_senders", a.SlowSenders)
 }
 
 func (a *applier) onCopies(copies []transfer.Status) {

@@ -5,8 +5,8 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 	"meridian/internal/replica/pacing"
-	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/tracing/timeline"
@@ -22,9 +22,7 @@ type leader struct {
 	times        proposalTimes
 	reads        reads
 	seals        seals
-	slowdown     slowdown
-	waits        transfer.Waits
-	backupWaits  backupWaits
+	sharer       sharer
 	answerHold   *answerHold // of the last backup that has asked for one, or nil
 
 	succession succession
@@ -39,7 +37,7 @@ func newLeader(r *Replica) *leader {
 	l.unblockedAt, l.succession = l.since, succession{verifiedAt: l.since, hadRoomAt: l.since}
 	l.succession.idleAt[r.cfg.Self.Index] = l.since
 	l.streamSender = streamSender{l: l, r: r}
-	l.waits.Limits = &r.cfg.Limits.Transfer
+	l.sharer.governor = budget.NewGovernor(&r.cfg.Limits.Budget, l.since)
 	l.observations = newObservations(r)
 	l.proposer = proposer{l: l, r: r, halted: r.switchover.logIsHalted(), wake: grid.Never, pacer: pacing.New(r.limits)}
 	return l
@@ -69,8 +67,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 	}
 	l.whenVerified(index, func() {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
-		l.timeEntry(out)
-		l.timeForBackups(index, out.Now)
+		l.timeEntry(index, out)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
 			l.tellClients(len(f.Data), func() { l.r.sendToGateway(f.Gateway, f.Data) })
 		}
@@ -88,7 +85,7 @@ func (l *leader) tick() {
 	l.streamSender.tick()
 	l.observations.review()
 	l.reviewSeals()
-	l.slowdown.step(r.cfg.Limits, r.world.Elapsed(), l.waits.Strain(), r.state.tasks.Moving)
+	l.reviewShare()
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.proposer.tick()

@@ -24,7 +24,7 @@ func (r *Replica) audited(index uint64) bool {
 }
 
 func (r *Replica) statusInterval() *limits.Duration {
-	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 {
+	if c := &r.state.tasks; len(c.Compile)+len(c.Checks)+len(c.Reached) > 0 || c.Moving && len(c.Copies) > 0 || r.working() {
 		return &r.limits.BusyStatusInterval
 	}
 	return &r.limits.StatusInterval
@@ -70,6 +70,7 @@ func (r *Replica) sendOwnStatus() {
 	}
 	s.Lacking, s.AtTakeover, s.Squeeze = r.state.tasks.Lacking, r.state.awaited != 0, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
+	r.tellRoom(s)
 	r.noteDone(s)
 	if r.leader != nil {
 		r.leader.observations.take(int(r.cfg.Self.Index), s)

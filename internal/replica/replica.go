@@ -21,6 +21,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 	"meridian/internal/replica/consensus"
 	"meridian/internal/replica/handover"
 	"meridian/internal/replica/transfer"
@@ -48,6 +49,7 @@ type Replica struct {
 	puller   *transfer.Puller
 	verifier *transfer.Verifier
 	deltas   *deltas
+	account  *budget.Account
 	stop     sync.Once
 	stopped  atomic.Bool
 	nudges   nudges
@@ -138,7 +140,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
-	r.task = w.NewLane("chore", world.Background)
+	r.task, r.account = w.NewLane("chore", world.Background), budget.NewAccount(&cfg.Limits.Budget)
 	r.hashes.ring, r.hashes.kept = make([]uint64, r.limits.KeptHashes.Get()), &r.limits.KeptHashes
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
@@ -150,17 +152,18 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.applier, r.probes = newApplier(r), newDiskProbes(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
-		Strain:         new(transfer.Gauge),
+		Budget:         r.account,
 		NeedCheckpoint: r.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.seekConfirmation) },
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
 	r.verifier = &transfer.Verifier{
-		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
+		Store: r.store, Lane: chargedLane{w.NewLane("verify", world.Background), r, budget.Order},
+		Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
-		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Strain: r.server.Strain, Verifier: r.verifier,
+		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Budget: r.account, Verifier: r.verifier,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Accounted: r.logCopy, Cached: r.provideMemory,
 		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 		Refused: func(peer int, alone bool, why error) {
@@ -455,6 +458,7 @@ func (r *Replica) tick() {
 		return
 	}
 	r.measureDelay()
+	r.measureRoom()
 	r.trail.follow(r.world.Elapsed(), r.state.applied, r.node.GroupApplied(), &r.limits.DiskTimeout)
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())

@@ -45,12 +45,6 @@ func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.Snapshot
 	switch in.Step {
 	case apiv1.SnapshotRequest_STEP_HOLD, apiv1.SnapshotRequest_STEP_CUT, apiv1.SnapshotRequest_STEP_RESUME:
 		return respond(s.stepCut(ctx, node.Group, q))
-	case apiv1.SnapshotRequest_STEP_WAITS:
-		report, err := s.ask(ctx, node.Group, q, glanceTimeout)
-		if err != nil { // not unavailable, for which a command would ask again until its timeout
-			err = errorf(connect.CodeFailedPrecondition, "the leader of group %v has not answered", node.Group)
-		}
-		return respond(&apiv1.SnapshotResponse{Delayed: report.GetSnapshot().GetDelayed()}, err)
 	}
 	timeout := queryTimeout
 	if in.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED || in.Step == apiv1.SnapshotRequest_STEP_RELEASE {

@@ -18,8 +18,7 @@ var simulated = strings.Fields("gateway/router replica replica/catchup replica/c
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
-	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints
-		replica.usualEntries replica.usualQuestions replica.backupSilence`,
+	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
 	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace tickets.storedAhead host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
@@ -27,18 +26,18 @@ var fixed = map[string]string{
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear replica.maxGateways transfer.maxPageBytes transfer.maxPages catchup.maxPageBytes catchup.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
-	"it shapes only what is reported": `transfer.accountIntervals host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.shortestHold router.longDeferral
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed host.namedOverdue`,
-	"a weight in a formula, with no code behind it": `catchup.chronicPart catchup.worthwhile consensus.spareFollowers consensus.lateFactor consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.budgetMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
+	"a weight in a formula, with no code behind it": `catchup.chronicPart catchup.worthwhile consensus.spareFollowers consensus.lateFactor consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.allowanceMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.scanWeight budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
 		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
-		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.slowdownStep replica.easingIntervals replica.slowdownMemory replica.overloadedIntervals
+		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.caching replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.retellRatio
 		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
-	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.rateStep transfer.urgentRate transfer.catchUpBytesPerSecond replica.guessedSpeed`,
-	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.usualIntervals transfer.usualStep transfer.quickIntervals transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
+	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.firstOverrunShift transfer.catchUpBytesPerSecond replica.guessedSpeed`,
+	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,

@@ -39,6 +39,7 @@ type Local struct {
 	Replica   Replica
 	Transfer  Transfer
 	CatchUp   CatchUp
+	Budget    Budget
 	Router    Router
 }
 

@@ -58,14 +58,6 @@ type Transfer struct {
 	PagesAhead Count `default:"12" draw:"1.."`
 	// MaxPagers is for how many of its receivers' windows a sender keeps tables open between two pages.
 	MaxPagers Count `default:"16" draw:"1.."`
-	// RateInterval is the time over which a leader takes the mean of its entries' waits, and between two changes of the copies' rate.
-	RateInterval Duration `default:"100ms" draw:"1ms.."`
-	// UnnoticedWait is how much longer than usual that mean may be before copies slow down, if that is more than half the usual.
-	UnnoticedWait Duration `default:"2ms" draw:"1us.."`
-	// MinBytesPerSecond is the rate below which a replica's copies are never slowed for the sake of calls.
-	MinBytesPerSecond DiskBytes `default:"32MiB" draw:"256KiB.."`
-	// SlowestMoves is by how much a group's small moves are slowed at most, once they have gone on for some seconds.
-	SlowestMoves Count `default:"4" draw:"1..64"`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.
 	MirrorLead Duration `default:"100ms" draw:"1ms.."`
 	// UnwrittenBytes is how much of a moving service a replica may have unwritten, before a round makes it write a checkpoint.
@@ -100,6 +92,8 @@ type Transfer struct {
 	UnavailableAfter Duration `default:"5s" draw:"100ms.."`
 	// StatusInterval is the time between a copy's reports of its progress.
 	StatusInterval Duration `default:"200ms" draw:"1us.."`
+	// AccountInterval is the time between a large copy's lines in the log.
+	AccountInterval Duration `default:"5s" draw:"50ms.."`
 	// ImageLease is how long an image stays pinned with nobody reading it.
 	ImageLease Duration `default:"40s" draw:"5s.."`
 	// RenewInterval is the time between a catch-up's renewals of its image's lease on all peers.
@@ -120,4 +114,14 @@ type Transfer struct {
 	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified, and what was
 	// read back of it during its rounds isn't read again under its mirror. A smaller one is read again then, and after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
+}
+
+// Budget holds the limits of a group's time for work other than calls: see package budget.
+type Budget struct {
+	// Interval is the time over which idle time and entries' waits are measured, and between two changes of a share.
+	Interval Duration `default:"100ms" draw:"1ms.."`
+	// UnnoticedWait is how much longer than usual entries may always take before the share falls.
+	UnnoticedWait Duration `default:"2ms" draw:"1us.."`
+	// LeastMiBTime is charged for each MiB that is fetched, for its time on the link and in the kernel, which no lane sees.
+	LeastMiBTime Duration `default:"250us" draw:"1us..20ms"`
 }

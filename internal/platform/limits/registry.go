@@ -76,14 +76,10 @@ type Registry struct {
 	RoomBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// RunningBytes is the same for the small moves that are being copied. A mirror lasts about as long as this takes to copy.
 	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
-	// MaxSlowdown is by how much that is divided for those that have just started: at first, and at most while a group's callers are delayed.
-	MaxSlowdown Count `default:"8" draw:"1..64"`
-	// StartInterval is for how long a move counts as just started. One that is larger than the slowest room counts for longer, in proportion.
-	StartInterval Duration `default:"150ms" draw:"1ms.."`
-	// RunningStarts is about how many such intervals' moves may be under way at once, while moves are slowed down.
-	RunningStarts Count `default:"4" draw:"1.."`
+	// MaxSlowdown is by how much that is divided at most, and for a group that has yet to name its budget.
+	MaxSlowdown Count `default:"20" draw:"1..64"`
 	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when moves are ranked or slowed down.
-	MoveCostBytes DiskBytes `default:"768KiB" draw:"1B.."`
+	MoveCostBytes DiskBytes `default:"256KiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.

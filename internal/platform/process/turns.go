@@ -10,113 +10,140 @@ import (
 )
 
 // Go has no priorities: it lets a goroutine keep its processor for 10 ms, and takes those that are ready in turn. On one or two
-// cores a copy, a checkpoint and a compaction would each take as much time as all calls together. So they work in short stints, and
-// begin one only while no entry is being applied. They keep a ninth of a core that is never idle, so that they end, and a third
-// while callers are waiting for them (Hurry). See journal/background-turns.md.
+// cores a copy, a checkpoint and a compaction would each take as much time as all calls together. So they stand in one line, work in
+// short stints, and begin one only while no entry is being applied. If that starves them, they all together get a ninth of the
+// time, so that they end, or a third while one of them must keep up. See journal/background-turns.md and journal/one-budget.md.
 const (
 	// With more cores than this, a call finds a free one.
 	fewCores = 2
-	// A stint is as short as this while there is idle time.
-	shortestStint = 250 * time.Microsecond
-	// With a second core, which takes in frames meanwhile, it is this long. Each pause there costs two changes of thread.
-	shortestStintOfTwo = time.Millisecond
-	// Go would take the processor away after this long anyway.
-	longestStint = 10 * time.Millisecond
-	// longestRest is how long background work waits for idle time. Its next stint is an eighth of its rest.
-	longestRest  = 32 * time.Millisecond
-	restPerStint = 8
-	// In a hurry it doesn't wait for that, and its stint is half of its rest.
-	hurriedRestPerStint = 2
-	// With a second core a yield returns at once, so there it does wait, for this long.
-	hurriedRestOfTwo = 4 * time.Millisecond
+	// idleStint is how long a call that comes to an idle core may have to wait.
+	idleStint = 250 * time.Microsecond
+	// longStint is for starved work. It is also for a second core, which takes in frames meanwhile, and where a pause costs two changes of thread.
+	longStint = time.Millisecond
+	// patience is how much rest may gather, beyond what the stints have made up for, before work is starved. It outlasts most entries.
+	patience        = 32 * time.Millisecond
+	hurriedPatience = 2 * time.Millisecond
+	// A stint makes up for a rest that is so many times as long.
+	restPerStint        = 8
+	pressedRestPerStint = 2
 	// hurryTime outlasts the pause between two pages of a copy.
 	hurryTime = 200 * time.Millisecond
 )
 
-// turns shares a few cores between entries and background work.
+// turns shares a few cores between entries and background work. Its times are since born.
 type turns struct {
 	born        time.Time
 	few, two    bool                // cores
 	helpers     *semaphore.Weighted // of Beside, which get a quarter of the cores
-	stintEndsAt atomic.Int64        // since born
+	stintEndsAt atomic.Int64
 	hurriedTo   atomic.Int64
+	sharers     atomic.Int32 // that are in ShareTurn
 
-	mu        sync.Mutex
-	computing int           // lanes
-	idle      chan struct{} // to close when none is, or nil if nobody waits
+	line   chan struct{} // held by the first of those that wait
+	rested time.Duration // belongs to that one: see patience
+
+	mu             sync.Mutex
+	computing      int // lanes
+	computingSince time.Duration
+	computed       time.Duration // before that
+	idle           chan struct{} // to close when none is, or nil if nobody waits
 }
 
-var theTurns = sync.OnceValue(func() *turns {
-	cores := runtime.GOMAXPROCS(0)
-	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4)}
-})
+func newTurns(cores int) *turns {
+	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4), line: make(chan struct{}, 1)}
+}
+
+var theTurns = sync.OnceValue(func() *turns { return newTurns(runtime.GOMAXPROCS(0)) })
 
 // GiveTurn lets calls go first. Background work calls it every 100 µs or so, and must hold no lock that they need.
-func GiveTurn() { theTurns().give(false) }
+func GiveTurn() {
+	if t := theTurns(); t.stintIsOver() {
+		t.await(yield())
+	}
+}
 
-// ShareTurn is GiveTurn for work that has a pace of its own, and must keep it even on a full core. It waits for no idle time.
-func ShareTurn() { theTurns().give(true) }
+// ShareTurn is GiveTurn for work that has a pace of its own, and must keep it even on a full core.
+func ShareTurn() {
+	if t := theTurns(); t.stintIsOver() {
+		t.sharers.Add(1)
+		defer t.sharers.Add(-1)
+		t.await(yield())
+	}
+}
 
-// Hurry says that for the next moment callers are waiting for background work, which then no longer waits for idle time.
+// Hurry says that for the next moment callers are waiting for background work, which then has a third of the time at once.
 func Hurry() { theTurns().hurry() }
 
 // Hurry serves world.Hurry.
 func (*World) Hurry() { Hurry() }
 
-func (t *turns) now() int64 { return int64(time.Since(t.born)) }
+// SpareClock serves world.SpareClock.
+func (*World) SpareClock() time.Duration { return theTurns().spareClock() }
 
-func (t *turns) hurry() { t.hurriedTo.Store(t.now() + int64(hurryTime)) }
+// CPU serves world.CPU.
+func (*World) CPU() (used time.Duration, cores int) { return processTime(), runtime.GOMAXPROCS(0) }
 
-func (t *turns) give(hurried bool) {
-	if !t.few {
-		return
-	}
-	if began := t.now(); began >= t.stintEndsAt.Load() {
-		if yield()(); t.rest(began, hurried) && !t.two {
-			yield()() // the entry's results leave first
-			t.stintEndsAt.Store(t.now() + int64(shortestStint))
+func (t *turns) now() time.Duration { return time.Since(t.born) }
+
+func (t *turns) hurry() { t.hurriedTo.Store(int64(t.now() + hurryTime)) }
+
+func (t *turns) stintIsOver() bool { return t.few && int64(t.now()) >= t.stintEndsAt.Load() }
+
+// await returns when the caller's next stint begins.
+func (t *turns) await(yield func()) {
+	t.line <- struct{}{}
+	defer func() { <-t.line }()
+	for since := t.now(); ; {
+		yield() // frames are taken in, and the last entry's results leave
+		now, idle := t.now(), t.nextIdle()
+		limit, ratio := t.terms(now)
+		t.rested, since = min(t.rested+now-since, 2*limit+ratio*longStint), now
+		if idle == nil || t.rested >= limit {
+			stint := longStint
+			if idle == nil && !t.two {
+				stint = idleStint
+			}
+			t.rested = max(t.rested-ratio*stint, 0)
+			t.stintEndsAt.Store(int64(now + stint))
+			return
 		}
+		timer := time.NewTimer(limit - t.rested)
+		select {
+		case <-idle:
+		case <-timer.C:
+		}
+		timer.Stop()
 	}
 }
 
-func (t *turns) shortestStint() time.Duration {
-	if t.two {
-		return shortestStintOfTwo
+// terms returns the patience of those in line, and their rest for each stint.
+func (t *turns) terms(now time.Duration) (limit, ratio time.Duration) {
+	switch {
+	case int64(now) < t.hurriedTo.Load():
+		return hurriedPatience, pressedRestPerStint
+	case t.sharers.Load() > 0:
+		return patience, pressedRestPerStint
 	}
-	return shortestStint
+	return patience, restPerStint
 }
 
-// rest ends a pause that began with a yield, and sets the next stint. It reports whether it has waited for the last entry to end.
-func (t *turns) rest(began int64, hurried bool) (idle bool) {
-	divisor := time.Duration(hurriedRestPerStint)
-	if !hurried && began >= t.hurriedTo.Load() {
-		idle, divisor = t.awaitIdle(longestRest-time.Duration(t.now()-began)), restPerStint
-	} else if t.two {
-		idle = t.awaitIdle(hurriedRestOfTwo - time.Duration(t.now()-began))
-	}
-	now := t.now()
-	t.stintEndsAt.Store(now + int64(min(max(time.Duration(now-began)/divisor, t.shortestStint()), longestStint)))
-	return idle
-}
-
-func (t *turns) awaitIdle(limit time.Duration) bool {
+// nextIdle returns a channel that is closed when no entry is being applied, or nil if none is now.
+func (t *turns) nextIdle() chan struct{} {
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.computing > 0 && t.idle == nil {
 		t.idle = make(chan struct{})
 	}
-	idle := t.idle
-	t.mu.Unlock()
-	if idle == nil {
-		return false
+	return t.idle
+}
+
+func (t *turns) spareClock() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.computing > 0 {
+		return t.computingSince - t.computed
 	}
-	timer := time.NewTimer(limit)
-	defer timer.Stop()
-	select {
-	case <-idle:
-		return true
-	case <-timer.C:
-		return false
-	}
+	return t.now() - t.computed
 }
 
 // compute counts a lane that begins to apply entries, or with -1 one that has no more.
@@ -126,7 +153,12 @@ func (t *turns) compute(lanes int) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.computing += lanes; t.computing == 0 && t.idle != nil {
+	now := t.now()
+	if t.computing > 0 {
+		t.computed += now - t.computingSince
+	}
+	t.computing, t.computingSince = t.computing+lanes, now
+	if t.computing == 0 && t.idle != nil {
 		close(t.idle)
 		t.idle = nil
 	}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,34 +9,57 @@ import (
 
 func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turns := &turns{born: time.Now(), few: true}
+		turns := newTurns(1)
 		rest := func(name string, wantRest, wantStint time.Duration) {
 			began := turns.now()
-			turns.rest(began, false)
-			if rest, stint := time.Duration(turns.now()-began), time.Duration(turns.stintEndsAt.Load()-turns.now()); rest != wantRest || stint != wantStint {
+			turns.await(func() {})
+			if rest, stint := turns.now()-began, time.Duration(turns.stintEndsAt.Load())-turns.now(); rest != wantRest || stint != wantStint {
 				t.Errorf("%s: it rested for %v and may work for %v, want %v and %v", name, rest, stint, wantRest, wantStint)
 			}
 		}
-		rest("on an idle core", 0, shortestStint)
+		rest("on an idle core", 0, idleStint)
 		turns.compute(1)
 		time.AfterFunc(time.Millisecond, func() { turns.compute(-1) })
-		rest("behind an entry", time.Millisecond, shortestStint)
+		rest("behind an entry", time.Millisecond, idleStint)
 		turns.compute(1)
-		rest("on a full core", longestRest, longestRest/restPerStint)
-		turns.hurry()
-		rest("in a hurry", 0, shortestStint)
-		time.Sleep(hurryTime)
-		rest("after the hurry", longestRest, longestRest/restPerStint)
+		rest("on a full core", patience, longStint)
+		rest("starved", restPerStint*longStint, longStint)
+		if spare := turns.spareClock(); spare != 0 {
+			t.Errorf("entries have had all of the time, and the spare clock shows %v", spare)
+		}
 	})
 }
 
-func TestOnTwoCoresHurriedWorkGivesWayToEntriesToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		turns := &turns{born: time.Now(), few: true, two: true}
-		turns.compute(1)
-		turns.rest(0, true)
-		if rest, stint := turns.now(), turns.stintEndsAt.Load()-turns.now(); rest == 0 || stint*hurriedRestPerStint != rest {
-			t.Errorf("it rested for %v and may work for %v", time.Duration(rest), time.Duration(stint))
-		}
-	})
+// Once each had a third to itself, so three of them overloaded a group that was half idle.
+func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		cores   int
+		prepare func(*turns)
+		rest    time.Duration // for each stint
+	}{
+		{"usually", 1, func(*turns) {}, restPerStint},
+		{"beside a compaction", 1, func(t *turns) { t.sharers.Store(1) }, pressedRestPerStint},
+		{"in a hurry", 1, (*turns).hurry, pressedRestPerStint},
+		{"in a hurry on two cores", 2, (*turns).hurry, pressedRestPerStint},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const workers, stints = 4, 200
+			turns := newTurns(c.cores)
+			turns.compute(1)
+			var all sync.WaitGroup
+			for range workers {
+				all.Go(func() {
+					for range stints {
+						c.prepare(turns)
+						turns.await(func() {})
+					}
+				})
+			}
+			all.Wait()
+			if want := workers * stints * c.rest * longStint; turns.now() < want || turns.now() > want+patience {
+				t.Errorf("%s: they rested for %v in all, want %v", c.name, turns.now(), want)
+			}
+		})
+	}
 }

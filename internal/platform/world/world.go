@@ -102,6 +102,22 @@ func Hurry(w World) {
 	}
 }
 
+// SpareClock times a piece of background work. Where that waits while entries are applied, this clock stands still meanwhile.
+func SpareClock(w World) time.Duration {
+	if w, ok := w.(interface{ SpareClock() time.Duration }); ok {
+		return w.SpareClock()
+	}
+	return w.Elapsed()
+}
+
+// CPU returns the CPU time that the node has used, and how many cores it may use. A world that doesn't know has two idle ones.
+func CPU(w World) (used time.Duration, cores int) {
+	if w, ok := w.(interface{ CPU() (time.Duration, int) }); ok {
+		return w.CPU()
+	}
+	return 0, 2
+}
+
 // Release says that nothing refers to a frame any more which has come on the channel grid.Bulk. Calling it is optional.
 func Release(w World, frame []byte) {
 	if w, ok := w.(interface{ Release([]byte) }); ok {

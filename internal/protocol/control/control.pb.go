@@ -22,56 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Strain is a leader's verdict on its callers' waits, by which copies are paced.
-type Strain int32
-
-const (
-	Strain_CALM       Strain = 0
-	Strain_DELAYED    Strain = 1 // entries take noticeably longer than usual
-	Strain_OVERLOADED Strain = 2 // every entry leaves calls waiting
-)
-
-// Enum value maps for Strain.
-var (
-	Strain_name = map[int32]string{
-		0: "CALM",
-		1: "DELAYED",
-		2: "OVERLOADED",
-	}
-	Strain_value = map[string]int32{
-		"CALM":       0,
-		"DELAYED":    1,
-		"OVERLOADED": 2,
-	}
-)
-
-func (x Strain) Enum() *Strain {
-	p := new(Strain)
-	*p = x
-	return p
-}
-
-func (x Strain) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Strain) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[0].Descriptor()
-}
-
-func (Strain) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[0]
-}
-
-func (x Strain) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Strain.Descriptor instead.
-func (Strain) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{0}
-}
-
 // A Fate says what has become of one such call.
 type Fate int32
 
@@ -109,11 +59,11 @@ func (x Fate) String() string {
 }
 
 func (Fate) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[0].Descriptor()
 }
 
 func (Fate) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[1]
+	return &file_internal_protocol_control_control_proto_enumTypes[0]
 }
 
 func (x Fate) Number() protoreflect.EnumNumber {
@@ -122,7 +72,7 @@ func (x Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fate.Descriptor instead.
 func (Fate) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{0}
 }
 
 type Ready_Stage int32
@@ -161,11 +111,11 @@ func (x Ready_Stage) String() string {
 }
 
 func (Ready_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[1].Descriptor()
 }
 
 func (Ready_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[2]
+	return &file_internal_protocol_control_control_proto_enumTypes[1]
 }
 
 func (x Ready_Stage) Number() protoreflect.EnumNumber {
@@ -216,11 +166,11 @@ func (x Progress_Stage) String() string {
 }
 
 func (Progress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[2].Descriptor()
 }
 
 func (Progress_Stage) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[3]
+	return &file_internal_protocol_control_control_proto_enumTypes[2]
 }
 
 func (x Progress_Stage) Number() protoreflect.EnumNumber {
@@ -268,11 +218,11 @@ func (x LoadQuestion_Measure) String() string {
 }
 
 func (LoadQuestion_Measure) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[3].Descriptor()
 }
 
 func (LoadQuestion_Measure) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[4]
+	return &file_internal_protocol_control_control_proto_enumTypes[3]
 }
 
 func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
@@ -327,11 +277,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[4].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[5]
+	return &file_internal_protocol_control_control_proto_enumTypes[4]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -382,11 +332,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_control_control_proto_enumTypes[6].Descriptor()
+	return file_internal_protocol_control_control_proto_enumTypes[5].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_protocol_control_control_proto_enumTypes[6]
+	return &file_internal_protocol_control_control_proto_enumTypes[5]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -3465,8 +3415,9 @@ type Observations struct {
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	// Staged moves whose copy they have verified.
 	Staged []uint64 `protobuf:"varint,300,rep,packed,name=staged,proto3" json:"staged,omitempty"`
-	// How the group's callers are doing, while it has copies to give or take.
-	Strain Strain `protobuf:"varint,301,opt,name=strain,proto3,enum=meridian.control.Strain" json:"strain,omitempty"`
+	// The group's share of time for work other than calls, or 0 for all; and whether it was overloaded before its moves began. See package budget.
+	SharePercent uint32 `protobuf:"varint,303,opt,name=share_percent,json=sharePercent,proto3" json:"share_percent,omitempty"`
+	Overloaded   bool   `protobuf:"varint,304,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The longest round trip to a replica of this group or of a move's destination, while it has a service to give away.
 	RoundTripMicros uint32 `protobuf:"varint,302,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
@@ -3598,11 +3549,18 @@ func (x *Observations) GetStaged() []uint64 {
 	return nil
 }
 
-func (x *Observations) GetStrain() Strain {
+func (x *Observations) GetSharePercent() uint32 {
 	if x != nil {
-		return x.Strain
+		return x.SharePercent
 	}
-	return Strain_CALM
+	return 0
+}
+
+func (x *Observations) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 func (x *Observations) GetRoundTripMicros() uint32 {
@@ -3873,7 +3831,9 @@ func (x *DiskCredit) GetCompaction() int64 {
 // A ReplicaStatus is what a replica tells its leader, which sums them up in Observations.
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	WritePrice    uint32                 `protobuf:"varint,420,opt,name=write_price,json=writePrice,proto3" json:"write_price,omitempty"` // see Observations; 0 if its store keeps up
+	RoomPercent   uint32                 `protobuf:"varint,303,opt,name=room_percent,json=roomPercent,proto3" json:"room_percent,omitempty"` // of the time, that its calls leave for other work; 0 for all
+	Working       bool                   `protobuf:"varint,304,opt,name=working,proto3" json:"working,omitempty"`                            // it has lately done such work
+	WritePrice    uint32                 `protobuf:"varint,420,opt,name=write_price,json=writePrice,proto3" json:"write_price,omitempty"`    // see Observations; 0 if its store keeps up
 	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	Preferred     bool                   `protobuf:"varint,361,opt,name=preferred,proto3" json:"preferred,omitempty"` // it is in the zone that leaders prefer, and asks for the lead
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -3952,6 +3912,20 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ReplicaStatus) GetRoomPercent() uint32 {
+	if x != nil {
+		return x.RoomPercent
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetWorking() bool {
+	if x != nil {
+		return x.Working
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetWritePrice() uint32 {
@@ -8205,7 +8179,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xeb\a\n" +
+	"\x06STAGED\x10\xac\x02\"\x87\b\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8218,8 +8192,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04near\x18\n" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\v \x03(\x04R\bverified\x12\x17\n" +
-	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x121\n" +
-	"\x06strain\x18\xad\x02 \x01(\x0e2\x18.meridian.control.StrainR\x06strain\x12+\n" +
+	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x12$\n" +
+	"\rshare_percent\x18\xaf\x02 \x01(\rR\fsharePercent\x12\x1f\n" +
+	"\n" +
+	"overloaded\x18\xb0\x02 \x01(\bR\n" +
+	"overloaded\x12+\n" +
 	"\x11round_trip_micros\x18\xae\x02 \x01(\rR\x0froundTripMicros\x12\x18\n" +
 	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
 	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
@@ -8241,7 +8218,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06secret\x18\xea\x02 \x01(\fR\x06secret\x12\x15\n" +
 	"\x05cores\x18\xf2\x02 \x01(\rR\x05coresB\a\n" +
 	"\x05_wallB\v\n" +
-	"\t_slowdownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\t_slowdownJ\x06\b\xad\x02\x10\xae\x02J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x15\x10\x16J\x04\bG\x10H\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
@@ -8255,9 +8232,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x8e\n" +
+	"compaction\"\xcd\n" +
 	"\n" +
-	"\rReplicaStatus\x12 \n" +
+	"\rReplicaStatus\x12\"\n" +
+	"\froom_percent\x18\xaf\x02 \x01(\rR\vroomPercent\x12\x19\n" +
+	"\aworking\x18\xb0\x02 \x01(\bR\aworking\x12 \n" +
 	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
 	"writePrice\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12\x1d\n" +
@@ -8663,12 +8642,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\timporting\x18\x06 \x01(\bR\timporting\x12\x16\n" +
 	"\x06timers\x18\a \x01(\rR\x06timers\x12\x14\n" +
 	"\x05calls\x18\b \x01(\rR\x05calls\x12\x18\n" +
-	"\areplies\x18\t \x01(\rR\areplies*/\n" +
-	"\x06Strain\x12\b\n" +
-	"\x04CALM\x10\x00\x12\v\n" +
-	"\aDELAYED\x10\x01\x12\x0e\n" +
-	"\n" +
-	"OVERLOADED\x10\x02*J\n" +
+	"\areplies\x18\t \x01(\rR\areplies*J\n" +
 	"\x04Fate\x12\x0f\n" +
 	"\vFATE_UNSURE\x10\x00\x12\x11\n" +
 	"\rFATE_SHUT_OUT\x10\x01\x12\x10\n" +
@@ -8687,223 +8661,221 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_control_control_proto_rawDescData
 }
 
-var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_internal_protocol_control_control_proto_goTypes = []any{
-	(Strain)(0),                    // 0: meridian.control.Strain
-	(Fate)(0),                      // 1: meridian.control.Fate
-	(Ready_Stage)(0),               // 2: meridian.control.Ready.Stage
-	(Progress_Stage)(0),            // 3: meridian.control.Progress.Stage
-	(LoadQuestion_Measure)(0),      // 4: meridian.control.LoadQuestion.Measure
-	(Refused_Cause)(0),             // 5: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0),      // 6: meridian.control.BlockedService.Cause
-	(*Message)(nil),                // 7: meridian.control.Message
-	(*Losses)(nil),                 // 8: meridian.control.Losses
-	(*Loss)(nil),                   // 9: meridian.control.Loss
-	(*Rows)(nil),                   // 10: meridian.control.Rows
-	(*Row)(nil),                    // 11: meridian.control.Row
-	(*Owners)(nil),                 // 12: meridian.control.Owners
-	(*Succession)(nil),             // 13: meridian.control.Succession
-	(*Deed)(nil),                   // 14: meridian.control.Deed
-	(*Access)(nil),                 // 15: meridian.control.Access
-	(*Quota)(nil),                  // 16: meridian.control.Quota
-	(*QuotaUse)(nil),               // 17: meridian.control.QuotaUse
-	(*TenantRecord)(nil),           // 18: meridian.control.TenantRecord
-	(*Retire)(nil),                 // 19: meridian.control.Retire
-	(*Flush)(nil),                  // 20: meridian.control.Flush
-	(*Module)(nil),                 // 21: meridian.control.Module
-	(*Migrate)(nil),                // 22: meridian.control.Migrate
-	(*Migrated)(nil),               // 23: meridian.control.Migrated
-	(*ModuleReady)(nil),            // 24: meridian.control.ModuleReady
-	(*DropModule)(nil),             // 25: meridian.control.DropModule
-	(*ModuleGone)(nil),             // 26: meridian.control.ModuleGone
-	(*Begin)(nil),                  // 27: meridian.control.Begin
-	(*Begun)(nil),                  // 28: meridian.control.Begun
-	(*Expect)(nil),                 // 29: meridian.control.Expect
-	(*Pace)(nil),                   // 30: meridian.control.Pace
-	(*Ready)(nil),                  // 31: meridian.control.Ready
-	(*Mirror)(nil),                 // 32: meridian.control.Mirror
-	(*Changes)(nil),                // 33: meridian.control.Changes
-	(*Held)(nil),                   // 34: meridian.control.Held
-	(*Seal)(nil),                   // 35: meridian.control.Seal
-	(*Frozen)(nil),                 // 36: meridian.control.Frozen
-	(*Prepared)(nil),               // 37: meridian.control.Prepared
-	(*Left)(nil),                   // 38: meridian.control.Left
-	(*Settled)(nil),                // 39: meridian.control.Settled
-	(*Release)(nil),                // 40: meridian.control.Release
-	(*Abort)(nil),                  // 41: meridian.control.Abort
-	(*Failed)(nil),                 // 42: meridian.control.Failed
-	(*Progress)(nil),               // 43: meridian.control.Progress
-	(*Observations)(nil),           // 44: meridian.control.Observations
-	(*Overtime)(nil),               // 45: meridian.control.Overtime
-	(*DiskCredit)(nil),             // 46: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),          // 47: meridian.control.ReplicaStatus
-	(*Delay)(nil),                  // 48: meridian.control.Delay
-	(*Ping)(nil),                   // 49: meridian.control.Ping
-	(*SlowReplica)(nil),            // 50: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 51: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 52: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 53: meridian.control.Question
-	(*Asker)(nil),                  // 54: meridian.control.Asker
-	(*EraQuestion)(nil),            // 55: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 56: meridian.control.Eras
-	(*FateQuestion)(nil),           // 57: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 58: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 59: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 60: meridian.control.LogPage
-	(*LogRecord)(nil),              // 61: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 62: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 63: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 64: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 65: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 66: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 67: meridian.control.Timeline
-	(*Addresses)(nil),              // 68: meridian.control.Addresses
-	(*HandOver)(nil),               // 69: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 70: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 71: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 72: meridian.control.Report
-	(*Health)(nil),                 // 73: meridian.control.Health
-	(*Clock)(nil),                  // 74: meridian.control.Clock
-	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 76: meridian.control.Backlog
-	(*Load)(nil),                   // 77: meridian.control.Load
-	(*Leading)(nil),                // 78: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 81: meridian.control.LongWait
-	(*Pool)(nil),                   // 82: meridian.control.Pool
-	(*Refused)(nil),                // 83: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 91: meridian.v1.Class
-	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
+	(Fate)(0),                      // 0: meridian.control.Fate
+	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
+	(Progress_Stage)(0),            // 2: meridian.control.Progress.Stage
+	(LoadQuestion_Measure)(0),      // 3: meridian.control.LoadQuestion.Measure
+	(Refused_Cause)(0),             // 4: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0),      // 5: meridian.control.BlockedService.Cause
+	(*Message)(nil),                // 6: meridian.control.Message
+	(*Losses)(nil),                 // 7: meridian.control.Losses
+	(*Loss)(nil),                   // 8: meridian.control.Loss
+	(*Rows)(nil),                   // 9: meridian.control.Rows
+	(*Row)(nil),                    // 10: meridian.control.Row
+	(*Owners)(nil),                 // 11: meridian.control.Owners
+	(*Succession)(nil),             // 12: meridian.control.Succession
+	(*Deed)(nil),                   // 13: meridian.control.Deed
+	(*Access)(nil),                 // 14: meridian.control.Access
+	(*Quota)(nil),                  // 15: meridian.control.Quota
+	(*QuotaUse)(nil),               // 16: meridian.control.QuotaUse
+	(*TenantRecord)(nil),           // 17: meridian.control.TenantRecord
+	(*Retire)(nil),                 // 18: meridian.control.Retire
+	(*Flush)(nil),                  // 19: meridian.control.Flush
+	(*Module)(nil),                 // 20: meridian.control.Module
+	(*Migrate)(nil),                // 21: meridian.control.Migrate
+	(*Migrated)(nil),               // 22: meridian.control.Migrated
+	(*ModuleReady)(nil),            // 23: meridian.control.ModuleReady
+	(*DropModule)(nil),             // 24: meridian.control.DropModule
+	(*ModuleGone)(nil),             // 25: meridian.control.ModuleGone
+	(*Begin)(nil),                  // 26: meridian.control.Begin
+	(*Begun)(nil),                  // 27: meridian.control.Begun
+	(*Expect)(nil),                 // 28: meridian.control.Expect
+	(*Pace)(nil),                   // 29: meridian.control.Pace
+	(*Ready)(nil),                  // 30: meridian.control.Ready
+	(*Mirror)(nil),                 // 31: meridian.control.Mirror
+	(*Changes)(nil),                // 32: meridian.control.Changes
+	(*Held)(nil),                   // 33: meridian.control.Held
+	(*Seal)(nil),                   // 34: meridian.control.Seal
+	(*Frozen)(nil),                 // 35: meridian.control.Frozen
+	(*Prepared)(nil),               // 36: meridian.control.Prepared
+	(*Left)(nil),                   // 37: meridian.control.Left
+	(*Settled)(nil),                // 38: meridian.control.Settled
+	(*Release)(nil),                // 39: meridian.control.Release
+	(*Abort)(nil),                  // 40: meridian.control.Abort
+	(*Failed)(nil),                 // 41: meridian.control.Failed
+	(*Progress)(nil),               // 42: meridian.control.Progress
+	(*Observations)(nil),           // 43: meridian.control.Observations
+	(*Overtime)(nil),               // 44: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 45: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 46: meridian.control.ReplicaStatus
+	(*Delay)(nil),                  // 47: meridian.control.Delay
+	(*Ping)(nil),                   // 48: meridian.control.Ping
+	(*SlowReplica)(nil),            // 49: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 50: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 51: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 52: meridian.control.Question
+	(*Asker)(nil),                  // 53: meridian.control.Asker
+	(*EraQuestion)(nil),            // 54: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 55: meridian.control.Eras
+	(*FateQuestion)(nil),           // 56: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 57: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 58: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 59: meridian.control.LogPage
+	(*LogRecord)(nil),              // 60: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 61: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 62: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 63: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 64: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 65: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 66: meridian.control.Timeline
+	(*Addresses)(nil),              // 67: meridian.control.Addresses
+	(*HandOver)(nil),               // 68: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 71: meridian.control.Report
+	(*Health)(nil),                 // 72: meridian.control.Health
+	(*Clock)(nil),                  // 73: meridian.control.Clock
+	(*GatewayClock)(nil),           // 74: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 75: meridian.control.Backlog
+	(*Load)(nil),                   // 76: meridian.control.Load
+	(*Leading)(nil),                // 77: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 78: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 79: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 80: meridian.control.LongWait
+	(*Pool)(nil),                   // 81: meridian.control.Pool
+	(*Refused)(nil),                // 82: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 83: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 84: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 85: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 86: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 87: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 88: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 89: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 90: meridian.v1.Class
+	(*v1.Exported)(nil),            // 91: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 92: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 93: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 94: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 95: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 96: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
-	10,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	21,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	24,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	27,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	28,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	29,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	31,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	33,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	37,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	38,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	39,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	40,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	41,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	42,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	43,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	30,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	19,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	20,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	12,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
-	14,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
-	32,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	34,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
-	25,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	26,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	8,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
-	16,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	17,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	22,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	23,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	9,   // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
-	9,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
-	11,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	15,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
-	11,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	13,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
-	13,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
-	16,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	2,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	35,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	35,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	35,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	3,   // 43: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	43,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	0,   // 45: meridian.control.Observations.strain:type_name -> meridian.control.Strain
-	36,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	46,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	45,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	43,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	46,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	48,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	49,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	52,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	51,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	48,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	68,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	69,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	70,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	71,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	65,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	66,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	62,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	59,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	58,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	57,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	55,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	54,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	11,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	64,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	4,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	10,  // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
-	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	67,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	63,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	60,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	1,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	56,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	76,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	74,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	75,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	81,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	50,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	50,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	81,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	74,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	87,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	86,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	84,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	85,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	82,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	82,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	82,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	83,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	81,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	80,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	79,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	78,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	5,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	90,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	6,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	20,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	23,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	26,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	27,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	28,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	30,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	32,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	36,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	37,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	38,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	39,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	40,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	41,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	42,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	29,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	18,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	19,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	11,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
+	13,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	31,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	33,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	24,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	25,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	7,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
+	15,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	16,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	21,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	22,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	8,   // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
+	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
+	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
+	90,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	91,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	1,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	34,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	34,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	34,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	2,   // 43: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	42,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	35,  // 45: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	45,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	44,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	42,  // 48: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	45,  // 49: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	47,  // 50: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48,  // 51: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51,  // 52: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50,  // 53: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	92,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54,  // 66: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	53,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 68: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	88,  // 69: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	93,  // 70: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 71: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 72: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 73: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	72,  // 74: meridian.control.Report.health:type_name -> meridian.control.Health
+	76,  // 75: meridian.control.Report.load:type_name -> meridian.control.Load
+	87,  // 76: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	94,  // 77: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 78: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 79: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 80: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	95,  // 81: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 82: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	55,  // 83: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	75,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	73,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	74,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	80,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	80,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	73,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	86,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	85,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	83,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	84,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	81,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	81,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	81,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	82,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	80,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	79,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	78,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	77,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	89,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	96,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8976,7 +8948,7 @@ func file_internal_protocol_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      6,
 			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -2,12 +2,12 @@ package transfer
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"time"
 
-	"meridian/internal/protocol/control"
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 )
 
 // A whole store is fetched at six times the operator's ceiling, or at this rate, since its group is short of a replica.
@@ -20,16 +20,21 @@ const (
 // spares no caller: it sends the same keys again and again, and leaves the rest to the mirror, which sends them through both logs.
 const outrun = 4
 
-// An end is what a puller knows of a group at either end of its copies.
+// staleIntervals is for how many of its timeouts a puller remembers what it has learnt of a sender.
+const staleIntervals = 10
+
+// An end is what a puller knows of a group that sends it pages.
 type end struct {
-	rate    Rate
-	pace    time.Duration // when the copies that follow that rate may fetch again
-	strain  control.Strain
-	latency time.Duration // from a fetch to a page, of the last page
-	link    link
+	rests      [budget.Classes]rest
+	overloaded bool          // see budget.Grant
+	latency    time.Duration // from a fetch to a page, of the last page
+	link       link
 	// avoidedUntil is for each replica that has lately given no page. An order's many short copies would each lose that time again.
 	avoidedUntil [grid.MaxReplicas]time.Duration
 }
+
+// A rest is what a group's budget has last asked for.
+type rest struct{ each, until time.Duration }
 
 func (p *Puller) end(group grid.GroupID) *end {
 	if p.ends == nil {
@@ -41,78 +46,116 @@ func (p *Puller) end(group grid.GroupID) *end {
 	return p.ends[group]
 }
 
-// relieves reports whether a copy goes ahead of its source's calls, of which that would refuse some anyway.
-func (p *Puller) relieves(l *pull) bool {
-	return l.Urgent || !l.Copy.Staged && p.end(l.Source).strain == control.Strain_OVERLOADED
+// class says what a copy's work is charged as, at both ends.
+func (p *Puller) class(l *pull) budget.Class {
+	switch {
+	case l.holdsUpGroup():
+		return budget.CatchUp
+	case l.Copy.Staged:
+		return budget.Staging
+	case l.Urgent || p.end(l.Source).overloaded:
+		return budget.Relief
+	}
+	return budget.Order
 }
-
-// urgent reports whether a copy does callers more harm by lasting than by taking a share of its senders' cores. It takes only
-// idle time of a receiver's few cores all the same: a destination that has none is no relief.
-func (p *Puller) urgent(l *pull) bool { return l.holdsUpGroup() || l.Until != 0 || p.relieves(l) }
 
 // holdsUpGroup reports whether the receiver's group is short of a replica until the copy is done.
 func (l *pull) holdsUpGroup() bool { return l.Copy.Move == 0 || l.needed }
 
-// paces yields each rate that a copy follows, with where the time is kept before which it asks for no more.
-func (p *Puller) paces(l *pull) iter.Seq2[*time.Duration, int64] {
-	return func(yield func(*time.Duration, int64) bool) {
-		if l.BytesPerSecond != 0 {
-			yield(&l.pace, max(l.BytesPerSecond, p.hastened(l, l.BytesPerSecond)))
-			return
-		}
-		least := int64(0)
-		if !l.Copy.Staged {
-			least = outrun * l.writeRate
-		}
-		if p.urgent(l) { // the destination's waits also rise with each service that arrives, which a slower copy doesn't mend
-			least = max(least, urgentRate*p.Limits.MinBytesPerSecond.Get())
-		}
-		follow := func(e *end) bool {
-			return yield(&e.pace, p.hastened(l, max(least, e.rate.BytesPerSecond(p.Limits, p.World.Elapsed()))))
-		}
-		if follow(p.end(p.Self.Group)) && !p.relieves(l) {
-			follow(p.end(l.Source))
-		}
+// ownRate returns the bytes a second that a copy has whatever the budgets say, or 0. If it names a rate, it also has no more.
+func (p *Puller) ownRate(l *pull) int64 {
+	switch {
+	case l.BytesPerSecond != 0:
+		ceiling := cmp.Or(p.BytesPerSecond, math.MaxInt64>>24)
+		return max(l.BytesPerSecond, min(min(l.BytesPerSecond, ceiling)<<l.overruns(), ceiling))
+	case l.overruns() > 0 && !l.KeptFresh:
+		return max(outrun*l.writeRate, int64(p.PageBytes)<<(firstOverrunShift+l.overruns()))
+	case l.Copy.Staged:
+		return 0
 	}
+	return outrun * l.writeRate
 }
 
-// hastened doubles a rate, up to the operator's ceiling, each time that a round has had again all that it was expected to have. Each page of a first
-// round comes from the newest checkpoint, so that round would never reach the last key of a service that appends faster than its copy goes.
-func (p *Puller) hastened(l *pull, rate int64) int64 {
-	ceiling := cmp.Or(p.BytesPerSecond, math.MaxInt64>>24)
-	overruns := min(max(0, (l.at.Bytes-l.round.began)/max(1, l.round.bytes, l.Copy.Bytes)-1), 24)
-	return min(min(rate, ceiling)<<overruns, ceiling)
+// firstOverrunShift makes a first page's size a rate that a busy group's budget would hardly give.
+const firstOverrunShift = 7
+
+// overruns returns how often a round has had again all that it was expected to have. Each doubles its rate. Every page of a first round
+// comes from the newest checkpoint, so that round would never reach the last key of a service that appends faster than its copy goes.
+func (l *pull) overruns() int64 {
+	return min(max(0, (l.at.Bytes-l.round.began)/max(1, l.round.bytes, l.Copy.Bytes)-1), 20)
 }
 
-// adjustRates is given each page of a move that has come.
-func (p *Puller) adjustRates(l *pull, got page) {
-	now, bytes, source := p.World.Elapsed(), int64(len(got.Pairs)), p.end(l.Source)
-	source.strain = got.strain
-	source.rate.Add(p.Limits, now, bytes, got.strain != control.Strain_CALM)
-	p.end(p.Self.Group).rate.Add(p.Limits, now, bytes, p.Strain.get(p.Limits, now) != control.Strain_CALM)
+// heed is given each page of a move that has come.
+func (p *Puller) heed(l *pull, got page) {
+	source := p.end(l.Source)
+	r := &source.rests[p.class(l)]
+	r.each = min(max(got.rest, 0), p.longestUsualWait())
+	r.until, source.overloaded = max(r.until, got.askedAt+r.each), got.overloaded
 }
 
-// charge puts off the next fetch by the time that some bytes take. A negative number takes back a charge.
+// charge puts off the next fetch for some bytes that have been asked for. A negative number takes back a charge.
 func (p *Puller) charge(l *pull, bytes int64) {
-	for pace, rate := range p.paces(l) {
+	now, class := p.World.Elapsed(), p.class(l)
+	putOff := func(pace *time.Duration, rate int64) {
 		if bytes > 0 {
-			*pace = max(*pace, p.World.Elapsed()-p.Limits.RetryInterval.Get())
+			*pace = max(*pace, now-p.Limits.RetryInterval.Get())
 		}
 		*pace += timeFor(bytes, rate)
 	}
+	if rate := p.ownRate(l); rate != 0 {
+		putOff(&l.pace, rate)
+	}
+	if p.BytesPerSecond != 0 && l.BytesPerSecond == 0 {
+		putOff(&p.ceilingAt, p.BytesPerSecond)
+		if bytes > 0 && class < budget.Staging {
+			p.stagingAt = p.ceilingAt + p.Limits.LagTimeout.Get()
+		}
+	}
+	if r := &p.end(l.Source).rests[class]; bytes > 0 { // or a whole window would be asked for at once
+		r.until = max(r.until, now+r.each)
+	}
+	p.Budget.Reserve(now, class, bytes)
+}
+
+// spend charges work that began at a time of world.SpareClock.
+func (p *Puller) spend(class budget.Class, began time.Duration) {
+	p.Budget.Charge(p.World.Elapsed(), class, world.SpareClock(p.World)-began)
+}
+
+// charge is for a page that a sender has made, and tells its receiver how long to rest.
+func (s *Server) charge(class budget.Class, began time.Duration, p *page) {
+	if p.verdict != served {
+		return
+	}
+	now := s.World.Elapsed()
+	s.Budget.Charge(now, class, world.SpareClock(s.World)-began)
+	s.Budget.Reserve(now, class, int64(len(p.Pairs)))
+	p.rest, p.overloaded = max(s.Budget.DueAt(class)-now, 0), s.Budget.Overloaded(now)
 }
 
 // nextFetchAt returns when a copy may ask for another page.
 func (p *Puller) nextFetchAt(l *pull) time.Duration { return max(l.dueAt, p.pacedUntil(l)) }
 
-// pacedUntil returns when a copy's rates allow that.
-func (p *Puller) pacedUntil(l *pull) (at time.Duration) {
-	for pace := range p.paces(l) {
-		if !l.needed {
-			at = max(at, *pace)
-		}
+// pacedUntil returns when a copy's rate or its groups' budgets allow that.
+func (p *Puller) pacedUntil(l *pull) time.Duration {
+	switch {
+	case l.needed:
+		return 0
+	case l.BytesPerSecond != 0:
+		return l.pace
 	}
-	return at
+	class := p.class(l)
+	at := p.Budget.DueAt(class)
+	if class != budget.Relief { // which goes ahead of its source's calls, since that would refuse some anyway
+		at = max(at, p.end(l.Source).rests[class].until)
+	}
+	if p.ownRate(l) != 0 {
+		at = min(at, l.pace)
+	}
+	if class == budget.Staging {
+		at = max(at, p.stagingAt)
+	}
+	return max(at, p.ceilingAt)
 }
 
 // noteWait is told until when, at least, this replica makes a copy wait, and reports whether that changes Status.HeldBack.
@@ -144,8 +187,8 @@ func (p *Puller) pageSize(l *pull, w *window) int {
 // fullPageBytes lets a slow copy take four pages a second, so that it is seen to get on.
 func (p *Puller) fullPageBytes(l *pull) int {
 	size := min(16*int64(p.PageBytes), maxPageBytes)
-	for _, rate := range p.paces(l) {
-		size = min(size, rate/4+1)
+	if rate := cmp.Or(l.BytesPerSecond, p.BytesPerSecond); rate != 0 {
+		size = min(size, max(rate, min(p.ownRate(l), cmp.Or(p.BytesPerSecond, math.MaxInt64)))/4+1)
 	}
 	return int(size)
 }

@@ -43,10 +43,11 @@ type pull struct {
 	refusals    int // the same, but a page takes it back only to where the leader is still asked
 	unknownTo   uint
 	forgottenBy uint
-	pace        time.Duration // when a copy that names a rate may fetch again
+	pace        time.Duration // when its own rate lets it fetch again: see Puller.ownRate
 	dueAt       time.Duration // of the next fetch, after a refusal or when it gives way
 	heardAt     time.Duration // of the last page
 	turnedAt    time.Duration // to this replica
+	wantedAt    time.Duration
 	freeAt      time.Duration // when this replica last didn't make it wait
 }
 
@@ -102,15 +103,15 @@ func (p *Puller) inTurn(a, b *pull) int {
 		}
 		return 1
 	case a.Copy.Staged == b.Copy.Staged:
-		return cmp.Compare(b.priority(), a.priority())
+		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.wantedAt, b.wantedAt))
 	case a.Copy.Staged:
 		return 1
 	}
 	return -1
 }
 
-// priority is the relief that a copy brings for each byte that is left. But those whose mirrors run go first, and in the order of their
-// moves: the registry starts few of them at a time, and better ones that kept coming would make a mirror last for seconds.
+// priority is the relief that a copy brings for each byte that is left. But those whose mirrors run go first, and in the order in which
+// they came: the registry starts few of them at a time, and better ones that kept coming would make a mirror last for seconds.
 func (l *pull) priority() float64 {
 	if l.needed {
 		return math.Inf(1)

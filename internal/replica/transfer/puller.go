@@ -10,6 +10,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
 )
@@ -39,7 +40,7 @@ type Puller struct {
 	NearBytes      *limits.DiskBytes // the most that is left of a copy that is near its end
 	PageBytes      int
 	BytesPerSecond int64 // the operator's ceiling for the moves that name no rate, or 0
-	Strain         *Gauge
+	Budget         *budget.Account
 	Verifier       *Verifier
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
@@ -61,7 +62,9 @@ type Puller struct {
 	pulls      []*pull
 	caughtUp   catchUpMeter
 	ends       map[grid.GroupID]*end
-	held       []*pull // those that wait to land together
+	ceilingAt  time.Duration // when BytesPerSecond lets the next page be fetched
+	stagingAt  time.Duration // a little later while other copies use that, so that staged ones have what they leave
+	held       []*pull       // those that wait to land together
 	reportedAt time.Duration
 	unreported bool // a staged copy has become fresh since
 	timerAt    time.Duration
@@ -73,7 +76,7 @@ type Puller struct {
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now, freeAt: now}
+	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now, freeAt: now, wantedAt: now}
 	if c.Move == 0 {
 		return l
 	}
@@ -296,7 +299,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	f := fetch{
 		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
-		unshared: l.unshared, urgent: p.urgent(l), maxBytes: size, from: from, end: w.end,
+		unshared: l.unshared, class: p.class(l), maxBytes: size, from: from, end: w.end,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
 	if l.Copy.Move != 0 && l.at.Next != nil {
@@ -473,6 +476,7 @@ func (p *Puller) take(l *pull, got page) {
 // write gives the ingest the page that comes next.
 func (p *Puller) write(l *pull, got page) {
 	defer world.Release(p.World, got.memory)
+	defer p.spend(p.class(l), world.SpareClock(p.World))
 	now := p.World.Elapsed()
 	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
 	if l.holdsUpGroup() {
@@ -534,6 +538,7 @@ func (p *Puller) land() {
 	if p.held = nil; len(held) == 0 {
 		return
 	}
+	defer p.spend(p.class(held[0]), world.SpareClock(p.World))
 	ingests := make([]*store.Ingest, len(held))
 	for i, l := range held {
 		ingests[i], l.held = l.ingest, false

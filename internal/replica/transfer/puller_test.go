@@ -35,7 +35,7 @@ func pullerOf(t *testing.T, n int, like host.Copy) (*Puller, *tickingWorld) {
 	w := &tickingWorld{now: time.Second}
 	p := &Puller{
 		Replicas: 3, Store: s, World: w, Lane: w, PageBytes: 1 << 18, Limits: defaultLimits(), NearBytes: new(limits.DiskBytes),
-		Strain: new(Gauge), Progressed: func([]Status) {}, Event: func(string) {}, Failed: func(err error) { t.Fatal(err) },
+		Budget: newAccount(), Progressed: func([]Status) {}, Event: func(string) {}, Failed: func(err error) { t.Fatal(err) },
 	}
 	t.Cleanup(func() { p.Close(); s.Close() })
 	var copies []host.Copy

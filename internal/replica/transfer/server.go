@@ -11,6 +11,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
 )
@@ -43,7 +44,7 @@ type Server struct {
 	World  world.World
 	Lane   world.Lane
 	Limits *limits.Transfer
-	Strain *Gauge
+	Budget *budget.Account
 	// NeedCheckpoint asks for a checkpoint at an index or later.
 	NeedCheckpoint func(index uint64)
 	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
@@ -96,7 +97,7 @@ func (s *Server) stocked() Shelf {
 }
 
 func (s *Server) answer(from grid.NodeID, f fetch) {
-	if f.urgent {
+	if f.class == budget.Relief || f.move == 0 {
 		world.Hurry(s.World)
 	}
 	switch {
@@ -232,7 +233,7 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	case !still || err != nil:
 		return page{verdict: unknown}
 	}
-	p.unwrittenBytes, p.strain = s.unwrittenBytes(f.move), s.Strain.get(s.Limits, s.World.Elapsed())
+	p.unwrittenBytes = s.unwrittenBytes(f.move)
 	return p
 }
 

@@ -15,9 +15,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/platform/bulk"
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/replica/budget"
 	"meridian/internal/storage/store"
 )
 
@@ -33,7 +33,7 @@ type fetch struct {
 	upTo        uint64        // the index of the round's earlier pages, beyond which no change is needed; or 0
 	atLeast     uint64        // the lowest index of which a page is of any use
 	insist      bool          // even if the sender leads, and has better things to do
-	urgent      bool          // see Puller.urgent
+	class       budget.Class  // by which the sender charges it
 	unshared    bool          // a new image need not be one that other replicas have pinned too
 	unconfirmed bool          // a move's page need not be from a confirmed state: a takeover waits, or all have refused
 	missed      Wait          // at which the receiver gave up its own state, once all have refused it another
@@ -53,7 +53,7 @@ func (f *fetch) frame() []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
 	b = wire.Bytes(wire.Uint(wire.Uint(wire.Bool(b, f.unconfirmed), f.upTo), f.maxBytes), f.from)
-	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index), f.urgent)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index), f.class)
 }
 
 func decodeFetch(content []byte) (fetch, error) {
@@ -63,7 +63,7 @@ func decodeFetch(content []byte) (fetch, error) {
 		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
 		unshared: r.Bool(), unconfirmed: r.Bool(), upTo: r.Uint(), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
 		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)), missed: Wait{grid.MoveID(r.Uint()), r.Uint()},
-		urgent: r.Bool(),
+		class: budget.Class(min(r.Uint(), uint64(budget.Staging))),
 	}, r.Err()
 }
 
@@ -95,10 +95,11 @@ type page struct {
 	end            []byte        // of its stripe, or nil
 	verdict        verdict
 	image          store.ImageID
-	changedBytes   int64          // of the changes that are kept since the index that was asked for
-	unwrittenBytes int64          // of the service, at the sender
-	total          store.Sum      // with a round's first page: that of the space at the page's index, or empty
-	strain         control.Strain // of the sender's group
+	changedBytes   int64         // of the changes that are kept since the index that was asked for
+	unwrittenBytes int64         // of the service, at the sender
+	total          store.Sum     // with a round's first page: that of the space at the page's index, or empty
+	rest           time.Duration // that the sender's budget needs before the next
+	overloaded     bool          // the sender's group: see budget.Grant
 	store.Page
 	memory []byte // the frame in which it has come. Only the pairs point into that
 }
@@ -107,7 +108,7 @@ type page struct {
 func (p *page) frame() []byte {
 	head := wire.Bytes(wire.Uint(wire.Uint(wire.Fixed(nil, p.nonce), p.number), p.askedAt), p.from)
 	head = appendImageID(wire.Uint(wire.Bytes(head, p.end), p.verdict), p.image)
-	head = wire.Uint(wire.Uint(wire.Uint(head, p.changedBytes), p.unwrittenBytes), uint64(p.strain))
+	head = wire.Bool(wire.Uint(wire.Uint(wire.Uint(head, p.changedBytes), p.unwrittenBytes), p.rest), p.overloaded)
 	head = wire.Uint(wire.Uint(wire.Fixed(head, p.total.Digest), p.total.Bytes), p.total.Keys)
 	head = wire.Uint(wire.Bytes(head, p.Next), p.Index)
 	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
@@ -120,7 +121,7 @@ func decodePage(content []byte) (page, error) {
 	p := page{
 		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: bytes.Clone(r.Bytes()), end: keyOrNil(r.Bytes()),
 		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), unwrittenBytes: int64(r.Uint()),
-		strain: control.Strain(r.Uint()), total: store.Sum{Digest: r.Fixed(), Bytes: int64(r.Uint()), Keys: int64(r.Uint())},
+		rest: time.Duration(r.Uint()), overloaded: r.Bool(), total: store.Sum{Digest: r.Fixed(), Bytes: int64(r.Uint()), Keys: int64(r.Uint())},
 		Page: store.Page{Next: keyOrNil(r.Bytes()), Index: r.Uint(), Pairs: r.Rest()},
 	}
 	if r.Err() != nil || sum != xxh3.HashSeed(p.Pairs, xxh3.Hash(content[8:len(content)-len(p.Pairs)])) {

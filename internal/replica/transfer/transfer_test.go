@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/storage/store"
 )
@@ -51,7 +50,7 @@ func FuzzFrames(f *testing.F) {
 
 // A recordingWorld keeps the pages that a server sends.
 type recordingWorld struct {
-	world.World
+	stillWorld
 	pages []page
 }
 
@@ -69,7 +68,7 @@ func TestASenderSendsEachPageOfAWindowOnce(t *testing.T) {
 		return p
 	}
 	w := new(recordingWorld)
-	s := &Server{World: w}
+	s := &Server{World: w, Budget: newAccount()}
 	for _, step := range []struct {
 		what  string
 		fetch fetch

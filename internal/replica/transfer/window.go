@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 )
 
@@ -55,7 +56,9 @@ func (s *Server) sendPages(to grid.NodeID, f fetch, serve func(*fetch, Shelf) pa
 	}
 	for c.sent < end && !c.ended {
 		f.from = c.next
+		began := world.SpareClock(s.World)
 		p := serve(&f, s.stocked())
+		s.charge(f.class, began, &p)
 		p.nonce, p.number, p.askedAt, p.from = f.nonce, c.sent, f.askedAt, f.from
 		s.World.Send(to, grid.Bulk, p.frame())
 		if p.Release(); p.verdict != served {
@@ -96,7 +99,7 @@ func (w *window) isNext(got page, from []byte) bool {
 // count notes that a window's next page has come.
 func (p *Puller) count(l *pull, w *window, got page) {
 	if l.Copy.Move != 0 {
-		p.adjustRates(l, got)
+		p.heed(l, got)
 		p.shareRate(l, len(got.Pairs))
 	}
 	expected := w.charged / int64(w.inFlight)

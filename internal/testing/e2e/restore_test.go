@@ -19,11 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
-	apiv1 "meridian/api/v1"
 	"meridian/client"
-	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/grid"
 )
@@ -330,26 +326,6 @@ func TestAGroupOfAProvisionedGridIsRevived(t *testing.T) {
 	u.fails("revive 1 backups --yes --dir grid", "--endpoint", "--pass")
 	u.mentions("revive 1 backups --yes --resume --dir grid --pass", "Resumed 1 service")
 	u.prints("call visits get"+reach, "5")
-}
-
-func TestALeaderTellsABackupThatItsCallersAreDelayed(t *testing.T) {
-	t.Parallel()
-	u := newUser(t)
-	u.run("up --detach --groups 1 --replicas 3 --port 0")
-	u.run("deploy hoard --address visits")
-	u.run("call visits add 1")
-	c, delay := u.dialGrid(), time.Duration(0)
-	hears := func(want bool) bool {
-		u.number(c, "visits", "get")
-		waits, err := c.Grid().Snapshot(u.Context(), connect.NewRequest(&apiv1.SnapshotRequest{Step: apiv1.SnapshotRequest_STEP_WAITS}))
-		return err == nil && waits.Msg.Delayed == want
-	}
-	u.waitUntil("no caller is delayed", func() bool { return hears(false) })
-	u.waitUntil("callers are delayed", func() bool {
-		delay = 100*time.Millisecond - delay // so that it never becomes usual
-		u.toEach(u.openGrid().Group(0), func(n *localgrid.Node) error { return n.DelayFlushes(delay) })
-		return hears(true)
-	})
 }
 
 // The backup stays on the operator's machine, and each node gets only its own folder.

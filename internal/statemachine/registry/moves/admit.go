@@ -19,7 +19,7 @@ func (c *Coordinator) admit() {
 		job := schedule.Job{
 			Index: i, Order: v.Order, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
 			Staged: v.Staged, Precopied: m.Precopied, Urgent: m.Urgent, Throttled: v.RateLimit != 0,
-			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)), Age: c.since(m.AdmittedAt),
+			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
 		}
 		queue, ok := schedule.QueueOf(c.limits, &job), false
 		if !m.Admitted && Undecided(m) && queued[queue] > c.limits.RoomMoves.Get() {

@@ -4,10 +4,10 @@
 // waiting for large ones or for staged ones, and those that bring relief from waiting for any. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//   - At first, and for as long as a group's callers are delayed, they also start a few at a time. The next few don't wait for those to end,
-//     since on a busy group a move spends most of its time waiting for messages. They do once several such batches are under way.
+//   - That many are divided by the slowdown that follows from a group's budget of time (package budget). This is how a move's work in the log is paced.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
+//   - Orders take turns, and one that has no move running need not wait for those of the others to end.
 //   - Of one order's small moves, those go first that bring the most relief for each byte.
 //   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
 //   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
@@ -21,7 +21,6 @@ package schedule
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
@@ -42,12 +41,11 @@ type Job struct {
 	Bytes               int64
 	Load                float64 // the share of a core that the service uses
 	State               State
-	Age                 time.Duration // since it was given room
-	Staged              bool          // nobody waits for it
-	Precopied           bool          // it was staged, so little is left to copy
-	Urgent              bool          // its source is overloaded, so no slowdown counts
-	Throttled           bool          // an operator has limited its rate, so it holds up no other
-	Halting             bool          // it has room, and has lately not got on
+	Staged              bool // nobody waits for it
+	Precopied           bool // it was staged, so little is left to copy
+	Urgent              bool // its source is overloaded, so no slowdown counts
+	Throttled           bool // an operator has limited its rate, so it holds up no other
+	Halting             bool // it has room, and has lately not got on
 }
 
 // A State is how far a job has got.
@@ -84,16 +82,17 @@ func classOf(l *limits.Registry, j *Job) class {
 	return small
 }
 
-// A Queue is the same for the jobs that need the same two rooms, and take them in order.
-type Queue uint64
+// A Queue is the same for the jobs of an order that need the same two rooms, and take them one after another.
+type Queue struct {
+	order               uint64
+	source, destination uint32
+	class               class
+	staged              bool // a large one lets later moves pass
+}
 
 // QueueOf returns a job's.
 func QueueOf(l *limits.Registry, j *Job) Queue {
-	q := Queue(j.Source)<<35 | Queue(j.Destination)<<3 | Queue(classOf(l, j))<<1
-	if j.Staged { // a large one lets later moves pass
-		q++
-	}
-	return q
+	return Queue{j.Order, j.Source, j.Destination, classOf(l, j), j.Staged}
 }
 
 func (j *Job) hot() bool { return j.Load >= hotLoad && !j.Staged }
@@ -107,9 +106,12 @@ func (j *Job) toCopy() int64 {
 
 func (j *Job) relief() float64 { return grid.Relief(j.Load, j.toCopy()) }
 
-func (j *Job) justStarted(l *limits.Registry) bool {
-	rooms := max(1, float64(j.toCopy())*float64(l.MaxSlowdown.Get())/float64(l.RunningBytes.Get()))
-	return j.State == Waiting || !l.StartInterval.Reached(time.Duration(float64(j.Age)/rooms))
+// cost stands for the work that a small move makes.
+func (j *Job) cost(l *limits.Registry) int64 { return j.toCopy() + l.MoveCostBytes.Use() }
+
+// runs reports whether a job that has room counts among the small ones that are being copied.
+func (j *Job) runs(l *limits.Registry) bool {
+	return classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled && !j.Precopied
 }
 
 // Underrated reports whether a move is so much larger than its estimate that it has to ask for room again.
@@ -125,17 +127,16 @@ type tally struct{ moves, bytes int64 }
 
 func (t tally) with(j *Job) tally { return tally{t.moves + 1, t.bytes + j.toCopy()} }
 
-// takes reports whether a job may join some small moves. The more they are slowed down, the more their number counts.
-func (t tally) takes(l *limits.Registry, j *Job, slowdown int64) bool {
-	all := t.with(j)
-	return t.moves == 0 || j.Precopied || !l.RunningBytes.Exceeded(all.bytes+(all.bytes+all.moves*l.MoveCostBytes.Get())*slowdown/100)
+// weight is what some small moves use of RunningBytes. The more they are slowed down, the more their number counts.
+func (t tally) weight(l *limits.Registry, slowdown int64) int64 {
+	return t.bytes + (t.bytes+t.moves*l.MoveCostBytes.Get())*slowdown/100
 }
 
 // A room is what the moves of one class use of a group, in one direction.
 type room struct {
 	tally
-	running  tally // the small ones that are being copied
-	starting tally // of those, the ones that have just started
+	running  tally    // the small ones that are being copied
+	orders   []uint64 // the first two that those belong to
 	reserved bool
 }
 
@@ -143,16 +144,31 @@ func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
 	}
-	return !l.RoomMoves.Reached(int(r.moves)) && (r.moves == 0 || !l.RoomBytes.Exceeded(r.bytes+j.toCopy())) &&
-		r.starting.takes(l, j, slowdown) && r.running.takes(l, j, slowdown/int64(l.RunningStarts.Use()))
+	if l.RoomMoves.Reached(int(r.moves)) || r.moves > 0 && l.RoomBytes.Exceeded(r.bytes+j.toCopy()) {
+		return false
+	}
+	if r.running.moves == 0 || j.Precopied || !l.RunningBytes.Exceeded(r.running.with(j).weight(l, slowdown)) {
+		return true
+	}
+	// A second order may have one move beyond that, since a move of the first may fill the room for seconds.
+	return len(r.orders) == 1 && r.orders[0] != j.Order
 }
 
 func (r *room) take(l *limits.Registry, j *Job) {
-	if r.tally = r.with(j); classOf(l, j) != large && j.State <= Copying && !j.Halting && !j.Throttled && !j.Precopied {
-		if r.running = r.running.with(j); j.justStarted(l) {
-			r.starting = r.starting.with(j)
-		}
+	r.tally = r.with(j)
+	if !j.runs(l) {
+		return
 	}
+	r.running = r.running.with(j)
+	if len(r.orders) < 2 && !slices.Contains(r.orders, j.Order) {
+		r.orders = append(r.orders, j.Order)
+	}
+}
+
+// reserve keeps later moves from the room that a job waits for.
+func (r *room) reserve(l *limits.Registry, j *Job) {
+	r.take(l, j)
+	r.reserved = true
 }
 
 type group struct {
@@ -210,27 +226,45 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 			destination.take(l, j)
 			start = append(start, j.Index)
 		case !source.reserved && !destination.reserved:
-			source.take(l, j)
-			destination.take(l, j)
-			source.reserved, destination.reserved = true, true
+			source.reserve(l, j)
+			destination.reserve(l, j)
 		}
 	}
 	return hold, start
 }
 
 // inTurn returns the jobs that wait. The large ones come first, which costs the others nothing, since they have rooms of their own.
+// Of the others, the next is from the order that has the least under way.
 func inTurn(l *limits.Registry, jobs []Job) []*Job {
-	var first, rest []*Job
+	type waiter struct {
+		*Job
+		worth float64
+		ahead int64 // the cost of its order's moves that run, or go before it
+	}
+	var turn []*Job
+	var rest []waiter
+	costs := map[uint64]int64{} // by order
 	for i := range jobs {
-		if j := &jobs[i]; j.State == Waiting && classOf(l, j) == large {
-			first = append(first, j)
-		} else if j.State == Waiting {
-			rest = append(rest, j)
+		switch j := &jobs[i]; {
+		case j.State == Waiting && classOf(l, j) == large:
+			turn = append(turn, j)
+		case j.State == Waiting:
+			rest = append(rest, waiter{Job: j, worth: j.Load / float64(j.cost(l))})
+		case j.runs(l):
+			costs[j.Order] += j.cost(l)
 		}
 	}
-	worth := func(j *Job) float64 { return j.Load / float64(j.toCopy()+l.MoveCostBytes.Use()) }
-	slices.SortStableFunc(rest, func(a, b *Job) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(worth(b), worth(a))) })
-	return append(first, rest...)
+	slices.SortStableFunc(rest, func(a, b waiter) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(b.worth, a.worth)) })
+	for i := range rest {
+		w := &rest[i]
+		w.ahead = costs[w.Order]
+		costs[w.Order] += w.cost(l)
+	}
+	slices.SortStableFunc(rest, func(a, b waiter) int { return cmp.Compare(a.ahead, b.ahead) })
+	for _, w := range rest {
+		turn = append(turn, w.Job)
+	}
+	return turn
 }
 
 // claims returns the groups by number, with what would hold a large copy at each.

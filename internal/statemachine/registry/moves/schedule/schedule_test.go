@@ -29,7 +29,6 @@ func TestRules(t *testing.T) {
 	giant, hot := job(Copying, 2, 4000*mib, 0.01), job(Waiting, 1, 300*mib, 0.3)
 	halting := Job{State: Copying, Destination: 1, Bytes: 30 * mib, Load: 0.5, Urgent: true, Halting: true}
 	staging := Job{State: Copying, Destination: 2, Bytes: 100 * mib, Load: 0.5, Staged: true}
-	interval := l.StartInterval.Get()
 	for name, c := range map[string]struct {
 		jobs []Job
 		want string // held, and started
@@ -41,17 +40,17 @@ func TestRules(t *testing.T) {
 		"which hold no large copy":              {[]Job{halting, job(Waiting, 2, 4000*mib, 0)}, "[] [1]"},
 		"relief has a room of its own":          {[]Job{copying, copying, copying, copying, waiting, job(Waiting, 1, mib, 0.1)}, "[] [5]"},
 		"the best relief goes first":            {[]Job{job(Waiting, 1, 30*mib, 0.2), job(Waiting, 2, 3*mib, 0.1)}, "[] [1]"},
-		"but not that of a later order":         {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0]"},
+		"orders take turns":                     {[]Job{job(Copying, 1, 10*mib, 0), job(Waiting, 1, 10*mib, 0), job(Waiting, 1, 10*mib, 0), {Order: 1, Destination: 2, Bytes: 10 * mib}}, "[] [3 1]"},
+		"the older first":                       {[]Job{job(Waiting, 1, 30*mib, 0.2), {Order: 1, Destination: 2, Bytes: 3 * mib, Load: 0.1}}, "[] [0 1]"},
+		"a second doesn't wait for a full room": {[]Job{job(Copying, 3, 30*mib, 0), job(Waiting, 3, mib, 0), {Order: 1, Destination: 3, Bytes: mib}, {Order: 1, Destination: 3, Bytes: mib}}, "[] [2]"},
+		"but a third does":                      {[]Job{job(Copying, 3, 30*mib, 0), {Order: 1, State: Copying, Destination: 3, Bytes: mib}, {Order: 2, Destination: 3, Bytes: mib}}, "[] []"},
 		"a delayed group takes fewer":           {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
 		"as does one that has said nothing":     {[]Job{job(Copying, 4, 3*mib, 0), job(Waiting, 4, 3*mib, 0)}, "[] []"},
-		"but doesn't wait for them to end":      {[]Job{{State: Copying, Destination: 3, Bytes: 3 * mib, Age: interval}, job(Waiting, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] [1]"},
-		"a larger one counts for longer":        {[]Job{{State: Copying, Destination: 3, Bytes: 8 * mib, Age: interval}, job(Waiting, 3, 3*mib, 0)}, "[] []"},
 		"of the cool ones the busier go first":  {[]Job{job(Waiting, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0.002)}, "[] [1]"},
 		"a large copy runs beside hot ones":     {[]Job{giant, job(Waiting, 1, mib, 0.3)}, "[] [1]"},
 		"unless they are urgent":                {[]Job{giant, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[0] [1]"},
 		"or it is only staged":                  {[]Job{staging, job(Waiting, 1, mib, 0.3)}, "[0] [1]"},
-		"and few even if they are tiny":         {slices.Repeat([]Job{job(Waiting, 3, 400<<10, 0)}, 4), "[] [0 1 2]"},
-		"unless several batches run":            {append(slices.Repeat([]Job{{State: Copying, Destination: 3, Bytes: 3 * mib, Age: interval}}, 4), job(Waiting, 3, mib, 0)), "[] []"},
+		"and few even if they are tiny":         {slices.Repeat([]Job{job(Waiting, 4, 256<<10, 0)}, 4), "[] [0 1 2]"},
 		"urgent ones hold no throttled copy":    {[]Job{{State: Copying, Destination: 2, Bytes: 64 * mib, Throttled: true}, {Destination: 1, Bytes: mib, Load: 0.3, Urgent: true}}, "[] [1]"},
 		"but one at least":                      {[]Job{job(Waiting, 3, 30*mib, 0)}, "[] [0]"},
 		"and all that are urgent":               {[]Job{job(Copying, 3, 3*mib, 0), {Destination: 3, Bytes: 3 * mib, Urgent: true}}, "[] [1]"},

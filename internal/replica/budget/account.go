@@ -1,0 +1,175 @@
+// Package budget shares a group's time between its calls and all other work: moves, catch-ups, staging and backups.
+//
+// Calls come first. The rest gets a share of the time, which two small types decide:
+//
+//   - Each replica has an Account, to which its work outside the log is charged. Its share is the time that entries leave
+//     its cores idle, less a margin, and no more than the group's.
+//   - The leader's Governor sets the group's share, by the idle time of a majority and by how long entries take. That also shows
+//     a full disk or link. The share rides in the entries, and tells the registry how many moves to run, which paces their work in the log.
+//
+// Each kind of work has a floor, so that it ends. On one or two cores, process/turns.go also keeps it from holding up an entry.
+// Rates in bytes were rejected: they take what they take, whatever a group has left. See journal/one-budget.md.
+package budget
+
+import (
+	"sync"
+	"time"
+
+	"meridian/internal/platform/limits"
+)
+
+// A Class is a kind of work. Each has the time that those before it leave, or its floor.
+type Class uint8
+
+const (
+	Relief  Class = iota // a move out of a group that was overloaded before its moves began
+	CatchUp              // its group is short of a replica until it ends
+	Order                // any other move
+	Staging
+	Backup
+	Classes // their number
+)
+
+const (
+	// Floor is the least share of any work, and pressingFloor that of relief and catch-ups.
+	Floor         = 0.05
+	pressingFloor = 0.5
+	// margin is the part of their time that is left to entries once more, since calls come in bursts.
+	margin = 0.15
+	// roomIntervals is over about how many intervals a replica's room is averaged.
+	roomIntervals = 2
+	// After staleIntervals a figure says nothing any more. That is also the longest that any work waits.
+	staleIntervals = 10
+	// burstShare is the part of an interval, one in this many, that work may make up for after a pause.
+	burstShare = 10
+)
+
+func (c Class) floor() float64 {
+	if c <= CatchUp {
+		return pressingFloor
+	}
+	return Floor
+}
+
+// An Account is one replica's. It has no clock, and any lane may use it.
+type Account struct {
+	limits *limits.Budget
+
+	mu sync.Mutex
+	// A class may work from the earlier of its two times.
+	byShare   [Classes]time.Duration // counts its own work and that of the classes before it
+	byFloor   [Classes]time.Duration // counts only its own
+	group     Grant
+	grantedAt time.Duration
+	room      float64
+	workedAt  time.Duration
+
+	measuredAt time.Duration
+	spareClock time.Duration // then
+}
+
+// A Grant is what a leader says in each entry.
+type Grant struct {
+	Share      float64
+	Overloaded bool // since before the group's moves began, so they are not the cause, and may be the cure
+}
+
+var unlimited = Grant{Share: 1}
+
+// NewAccount returns one that limits nothing until it is told more.
+func NewAccount(l *limits.Budget) *Account { return &Account{limits: l, group: unlimited, room: 1} }
+
+func (a *Account) stale() time.Duration { return staleIntervals * a.limits.Interval.Get() }
+
+// Granted takes an entry's word.
+func (a *Account) Granted(now time.Duration, g Grant) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.group, a.grantedAt = g, now
+}
+
+// grant takes a group that makes no entries to have no calls.
+func (a *Account) grant(now time.Duration) Grant {
+	if now-a.grantedAt > a.stale() {
+		return unlimited
+	}
+	return a.group
+}
+
+// Overloaded returns what the last Grant has said.
+func (a *Account) Overloaded(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.grant(now).Overloaded
+}
+
+// Measure is given, at each tick, a clock that stands still while entries keep other work from the replica's cores.
+//
+// The CPUs' idle time would say less. A group with few calls spends it on many small entries, which cost nothing to give up.
+func (a *Account) Measure(now, spareClock time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	passed := now - a.measuredAt
+	if !a.limits.Interval.Reached(passed) {
+		return
+	}
+	busy := 1 - float64(spareClock-a.spareClock)/float64(passed)
+	room := 1 - busy*(1+margin)
+	a.room = min(max(a.room+(room-a.room)/roomIntervals, Floor), 1)
+	a.measuredAt, a.spareClock = now, spareClock
+}
+
+// Room returns the share that this replica's calls leave, and whether any work has lately been charged.
+func (a *Account) Room(now time.Duration) (share float64, used bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.room, a.workedAt != 0 && now-a.workedAt <= a.stale()
+}
+
+// Share returns the share that work now has here.
+func (a *Account) Share(now time.Duration) float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.share(now)
+}
+
+func (a *Account) share(now time.Duration) float64 {
+	return max(min(a.room, a.grant(now).Share), Floor)
+}
+
+// Charge takes the time of some work that has just ended.
+func (a *Account) Charge(now time.Duration, c Class, took time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.putOff(now, now-took, c, took)
+}
+
+// Reserve charges the least time that some bytes take, before they are asked for, so that copies side by side can't overshoot
+// together. A negative number takes that back.
+func (a *Account) Reserve(now time.Duration, c Class, bytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.putOff(now, now, c, time.Duration(float64(a.limits.LeastMiBTime.Use())*float64(bytes)/(1<<20)))
+}
+
+func (a *Account) putOff(now, began time.Duration, c Class, work time.Duration) {
+	a.workedAt = now
+	earliest, latest := began-a.limits.Interval.Get()/burstShare, now+a.stale()
+	later := func(due *time.Duration, share float64) {
+		*due = min(max(*due, earliest)+time.Duration(float64(work)/share), latest)
+	}
+	later(&a.byFloor[c], c.floor())
+	share := a.share(now)
+	for lower := c; lower < Classes; lower++ {
+		if share < 1 || lower > c { // with all of the time, the first class may use several cores
+			later(&a.byShare[lower], share)
+		}
+	}
+}
+
+// DueAt returns when a class may next work.
+func (a *Account) DueAt(c Class) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return min(a.byShare[c], a.byFloor[c])
+}

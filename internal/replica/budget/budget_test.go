@@ -1,0 +1,169 @@
+package budget
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+)
+
+const ms = time.Millisecond
+
+// work lets some classes work in steps of 1 ms whenever they are due, on one core of which calls take a share. It returns their shares of 20 s.
+func work(calls, granted float64, classes ...Class) (shares [Classes]float64) {
+	const span = 20 * time.Second
+	a := NewAccount(&limits.Default().Budget)
+	var spare time.Duration
+	for now := ms; now < span; now += ms {
+		a.Granted(now, Grant{Share: granted})
+		spare += time.Duration((1 - calls) * float64(ms))
+		for _, c := range classes {
+			if a.DueAt(c) < now {
+				a.Charge(now, c, ms)
+				shares[c] += float64(ms) / float64(span)
+			}
+		}
+		a.Measure(now, spare)
+	}
+	return shares
+}
+
+func near(got, want float64) bool { return got > 0.85*want && got < 1.15*want+0.01 }
+
+func TestWorkHasTheIdleTimeLessAMargin(t *testing.T) {
+	for _, c := range []struct{ calls, granted, want float64 }{
+		{0, 1, 1}, {0.2, 1, 0.77}, {0.6, 1, 0.31}, {0.6, 0.1, 0.1}, {0.95, 1, Floor}, {0.2, 0, Floor},
+	} {
+		if got := work(c.calls, c.granted, Order)[Order]; !near(got, c.want) {
+			t.Errorf("%+v: it had %.3f", c, got)
+		}
+	}
+}
+
+func TestEachClassHasWhatThoseBeforeItLeaveOrItsFloor(t *testing.T) {
+	if got := work(0, 0.4, Order, Staging, Backup); !near(got[Order], 0.4) || !near(got[Staging], Floor) || !near(got[Backup], Floor) {
+		t.Errorf("beside an order they had %.3f", got)
+	}
+	if got := work(0, 0.1, Relief, Order); !near(got[Relief], pressingFloor) || !near(got[Order], Floor) {
+		t.Errorf("beside relief they had %.3f", got)
+	}
+	if got := work(0, 0.4, Backup); !near(got[Backup], 0.4) {
+		t.Errorf("alone, a backup had %.3f", got)
+	}
+}
+
+// The registry aborts a move that stands still, so a slow disk must not be paid for twenty times over.
+func TestNoWorkWaitsLongHoweverSlowItsLastStep(t *testing.T) {
+	a := NewAccount(&limits.Default().Budget)
+	a.Granted(time.Hour, Grant{Share: Floor})
+	a.Charge(time.Hour, Relief, time.Minute)
+	for c := range Classes {
+		a.Charge(time.Hour, c, time.Minute)
+		if wait := a.DueAt(c) - time.Hour; wait != time.Second {
+			t.Errorf("class %d waits for %v", c, wait)
+		}
+	}
+}
+
+// A group makes an entry every 5 ms.
+type group struct {
+	Governor
+	now time.Duration
+}
+
+func newGroup() *group { return &group{Governor: NewGovernor(&limits.Default().Budget, 0)} }
+
+// run returns the mean share in the second half of a span.
+func (g *group) run(span time.Duration, in Inputs, entry func(share float64) Entry) (mean float64) {
+	for end := g.now + span; g.now < end; g.now += 5 * ms {
+		share := 0.0
+		if in.Moving || in.Working {
+			share = g.Grant().Share
+		}
+		g.Add(g.now, entry(share))
+		if g.Step(g.now, in); end-g.now <= span/2 {
+			mean += g.Grant().Share * float64(10*ms) / float64(span)
+		}
+	}
+	return mean
+}
+
+// copyFor runs a move beside entries that wait by its share.
+func copyFor(span time.Duration, room float64, wait func(share float64) time.Duration) float64 {
+	g := newGroup()
+	entry := func(share float64) Entry { return Entry{Wait: wait(share), Steps: int64(g.now)} }
+	g.run(2*time.Second, Inputs{Room: room}, entry)
+	return g.run(span, Inputs{Room: room, Moving: true}, entry)
+}
+
+func TestTheShareSettlesWhereCallsBeginToWait(t *testing.T) {
+	for _, c := range []struct{ knee, room, least, most float64 }{{0.1, 1, 0.07, 0.11}, {0.5, 1, 0.35, 0.55}, {2, 1, 0.99, 1.01}, {2, 0.3, 0.29, 0.31}} {
+		got := copyFor(10*time.Second, c.room, func(share float64) time.Duration {
+			if share > c.knee {
+				return 30 * ms
+			}
+			return 5 * ms
+		})
+		if got < c.least || got > c.most {
+			t.Errorf("%+v: the share was %.3f", c, got)
+		}
+	}
+}
+
+func TestALongCopyDoesNotGetUsedToItsOwnDelays(t *testing.T) {
+	got := copyFor(10*time.Minute, 1, func(share float64) time.Duration { return ms + time.Duration(share*float64(10*ms)) })
+	if got < 0.14 || got > 0.22 {
+		t.Errorf("calls notice a share above 0.2, and it was %.3f", got)
+	}
+}
+
+func TestACopyDoesNotGiveWayToWaitsThatVaryAsTheyDidBefore(t *testing.T) {
+	for seed := range uint64(20) {
+		random, entries, wait := rand.New(rand.NewPCG(seed, 0)), 0, time.Duration(0)
+		got := copyFor(10*time.Second, 1, func(float64) time.Duration {
+			if entries++; entries%20 == 1 { // for each interval
+				wait = 10 * ms << (random.IntN(100) / 55 * 3)
+			}
+			return wait
+		})
+		if got < 0.3 {
+			t.Errorf("seed %d: the share was %.3f", seed, got)
+		}
+	}
+}
+
+func TestADelayThatStaysAtTheFloorIsNotTheCopys(t *testing.T) {
+	got := copyFor(10*time.Second, 1, func(share float64) time.Duration {
+		if share > 0 { // the load has changed
+			return 40 * ms
+		}
+		return 5 * ms
+	})
+	if got < 0.9 {
+		t.Errorf("the share was %.3f", got)
+	}
+}
+
+func TestAGroupWithNoCallsGivesAllItsTime(t *testing.T) {
+	g := newGroup()
+	if got := g.run(4*time.Second, Inputs{Room: 1, Moving: true}, func(float64) Entry { return Entry{Wait: g.now} }); got < 0.99 {
+		t.Errorf("the share was %.3f", got)
+	}
+}
+
+func TestOnlyAnOverloadFromBeforeTheMovesMakesThemRelief(t *testing.T) {
+	for _, before := range []bool{false, true} {
+		g := newGroup()
+		entry := func(backlogged bool) func(float64) Entry {
+			return func(float64) Entry { return Entry{Wait: 5 * ms, Steps: int64(g.now), Backlogged: backlogged} }
+		}
+		g.run(time.Second, Inputs{Room: 1}, entry(before))
+		if share := g.run(4*time.Second, Inputs{Room: 1, Moving: true}, entry(true)); g.Grant().Overloaded != before || !near(share, Floor) {
+			t.Errorf("overloaded before: %v. It grants %+v", before, g.Grant())
+		}
+		if g.run(time.Second, Inputs{Room: 1, Moving: true}, entry(false)); g.Grant().Overloaded {
+			t.Error("it is still overloaded")
+		}
+	}
+}
