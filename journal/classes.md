@@ -42,4 +42,18 @@ With a list, a misspelt name would have broken every instance, so the upgrade ru
 
 ## Figures
 
-To be measured.
+All are from 4 cores of a busy machine, which the nodes shared with their caller. None is from groups of 7. Each is one run, unless it lists more.
+
+| | how | found |
+|---|---|---|
+| memory | `meridian bench`, 2.5 million instances of 200 B on one group of 1 | 777 MiB at the most |
+| restart | the same run, with the replica killed | all calls answered 1.3 s after its start |
+| first calls | the Go client, 2,000 at a time, to a million of the shop's `stock` on 2 groups of 1 | 105,000 a second |
+| upgrade | that class, with a migration; then every instance was checked | 1.8 s |
+| a move's stall | `bench`, 2 groups of 3, 2,000 calls a second: a partition of 100,000, and a service of 20 MB | 17, 50 and 32 ms; 13, 33 and 38 ms |
+| CPU a call | `bench`, 2 groups of 1, 80,000 a second with a skew of 0.9: a million instances, and 2,500 services | 31 µs; 27 µs |
+| the highest rate | the same, offered 130,000 a second | 68,000, 83,000 and 68,000; all 130,000 each time |
+| a plain call | instructions in the host's benchmarks, by `valgrind`, before and after | 0.9% more from a client, 2.0% more from a service |
+
+**The rate misses its aim** of 85% of plain services'. The generator was short of CPU in those runs, and its checker has a record for each instance, so the grid's own share is not known.
+Profiles show no single cause: the question for an era, a flow for each call, and reads that miss the cache.
