@@ -1,5 +1,7 @@
 # Choosing what to move
 
+[One planner](one-planner.md) has since replaced the model of a group, and keeps these rules.
+
 **The problem.** Cool a hot group with as little copying as possible, and never start services going back and forth.
 
 ## Which services

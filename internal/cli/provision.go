@@ -311,7 +311,7 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, machines []strin
 }
 
 func reportGroup(cmd *cobra.Command, group grid.GroupID) error {
-	return report(cmd, map[string]any{"group": group}, `Group %v is part of the grid. "meridian rebalance" gives it work.`, group)
+	return report(cmd, map[string]any{"group": group}, `Group %v is part of the grid. "meridian rebalance --even services" gives it work.`, group)
 }
 
 func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {

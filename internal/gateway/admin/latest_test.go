@@ -186,3 +186,24 @@ func TestAViewersPlanDoesNotBlameItsServicesForATenantsLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyGroupIsFilledOnlyIfThatIsAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := serverAfterAMove(t, []steadyService{{"a", 0, 0.1, false}, {"b", 0, 0.1, false}, {"c", 1, 0.1, false}}...)
+		plan := func(even apiv1.PlanRequest_Even) (*connect.Response[apiv1.PlanResponse], error) {
+			goal := &apiv1.PlanRequest_Rebalance_{Rebalance: &apiv1.PlanRequest_Rebalance{Even: even}}
+			return s.Plan(WithCaller(t.Context(), token.Claims{Role: token.Operate}), connect.NewRequest(&apiv1.PlanRequest{Goal: goal}))
+		}
+		if plain := rebalanceAs(t, s, token.Operate); len(plain.Moves) > 0 || !strings.Contains(fmt.Sprint(plain.Notes), "group 2 is empty") {
+			t.Errorf("a plain rebalancing has the moves %v, and says %q", plain.Moves, plain.Notes)
+		}
+		filled, err := plan(apiv1.PlanRequest_EVEN_SERVICES)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectOneMoveToGroup2(t, filled.Msg.Moves)
+		if _, err := plan(9); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("an unknown measure gives %v", err)
+		}
+	})
+}

@@ -139,6 +139,8 @@ func (s *Server) planBusiest(ctx context.Context, goal *apiv1.PlanRequest_Busies
 	return describePlan(land, among.Busiest(from, int(goal.Count))), nil
 }
 
+func isEmpty(g balance.Group) bool { return g.Count == 0 && !g.Closed }
+
 var measuresToEven = map[apiv1.PlanRequest_Even]balance.Measure{
 	apiv1.PlanRequest_EVEN_LOAD: balance.ByLoad, apiv1.PlanRequest_EVEN_SERVICES: balance.ByServices, apiv1.PlanRequest_EVEN_BYTES: balance.ByBytes,
 }
@@ -203,6 +205,9 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 		moves = land.Grid.Even(by, limits)
 	} else {
 		moves = land.Grid.Rebalance(limits)
+		if i := slices.IndexFunc(land.Grid, isEmpty); i >= 0 && len(moves.Moves) == 0 && len(land.Listed) >= len(land.Grid) {
+			moves.Notes = append(moves.Notes, fmt.Sprintf("group %d is empty: --even services, bytes or load fills it", land.Grid[i].ID))
+		}
 	}
 	plan := describePlan(land, moves)
 	plan.KeepOthers = true // it has judged the place of every service

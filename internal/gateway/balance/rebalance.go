@@ -37,6 +37,8 @@ func (g Grid) Rebalance(limits Limits) Plan {
 	for _, p := range d.groups {
 		if p.Unknown {
 			d.plan.note("group %d has a new leader, so its load is not known yet, and it is given nothing", p.ID)
+		} else if p.Shedding && len(reliefs) > 0 {
+			d.plan.note("group %d is given nothing until its services have left", p.ID)
 		}
 	}
 	return d.finish()

@@ -133,8 +133,12 @@ func (s *simulation) setPaces(paces ...float64) {
 func (s *simulation) heat(on grid.GroupID, n int, share float64) (services []*service, stop func()) {
 	const work = 5 * time.Millisecond
 	services, going := s.deployOn(slices.Repeat([]grid.GroupID{on}, n)...), true
-	for _, c := range services {
-		s.stream(c, time.Duration(float64(work)/share), func() bool { return going }, func() testservice.Task { return testservice.Task{Work: work} })
+	clients := 1
+	if share > 0.5 { // so many that its calls pile up, though each client waits for its own
+		clients = 40
+	}
+	for _, c := range slices.Repeat(services, clients) {
+		s.stream(c, time.Duration(float64(clients)*float64(work)/share), func() bool { return going }, func() testservice.Task { return testservice.Task{Work: work} })
 	}
 	return services, func() { going = false }
 }
@@ -221,7 +225,10 @@ func TestTheAutopilotGivesNothingToAHotGroupThatHasJustRestarted(t *testing.T) {
 		s.pass(time.Second)
 		s.restart(s.groups[1].members)
 		s.await(waitLimit, func() string { return unless(s.groups[1].leader() != nil, "no leader") })
-		s.expectOnlyTo(s.fly(2500*time.Millisecond), 2)
+		s.expect(len(s.fly(2*time.Second)) > 0, "nothing has moved")
+		for _, m := range s.operator.accepted { // a later order may know that load
+			s.expect(m.Destination == 2 || m.Order > 1, "%s has gone to group %d", m.Address, m.Destination)
+		}
 		stop0()
 		stop1()
 		stop2()
