@@ -71,6 +71,8 @@ A mistake that leaves its destination hot but not full is not taken back. Nor is
 A saturated group's offered load is a guess, which repeated calls inflate up to four times. Before, only an idle group was given such a service. Now any move is made that lowers the worse of its two ends, if the destination keeps up.
 A group under 30% also gets a service that fits by its share of what the source gets done. If that service really needs more, the group is overloaded, though less than the source was.
 
+Of 40,000 drawn grids, one showed that such a guess could then count as an overload of the destination, and excuse a move to a sick group. Only an overload from before the plan now does.
+
 ## Several orders at once
 
 Only the ends of a move wait for it, and for 10 s at most. Plans count moves under way as done. **The simulation found the flaw in that:** a group whose move was stuck looked cool, and was given more. Such a group now gets nothing.

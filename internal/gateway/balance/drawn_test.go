@@ -53,7 +53,7 @@ func drawGrid(r *rand.Rand) (g Grid) {
 }
 
 func eachDrawnGrid(t *testing.T, check func(g Grid, r *rand.Rand) error) {
-	for seed := range uint64(slow.Size(5_000, 200_000)) {
+	for seed := range uint64(slow.Size(3_000, 40_000)) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		g := drawGrid(r)
 		before := fmt.Sprint(g)

@@ -18,7 +18,7 @@ func (g Grid) Rebalance(limits Limits) Plan {
 	for _, p := range d.groups {
 		for r := range resources {
 			if p.pressure(r, limits.Hot) > 1 {
-				reliefs = append(reliefs, &relief{draft: d, from: p, resource: r, marks: marksOf(r, limits.Hot)})
+				reliefs = append(reliefs, &relief{draft: d, from: p, resource: r, marks: marksOf(r, limits.Hot), urgent: r.isRate() && p.Level(r) >= saturated})
 			}
 		}
 	}
@@ -50,6 +50,7 @@ type relief struct {
 	from     *place
 	resource Resource
 	marks
+	urgent   bool // it was overloaded before this plan, so that no guess of the plan's own becomes the ground for another
 	target   float64
 	ceilings ceilings
 	why      string // it has stopped short
@@ -63,7 +64,7 @@ const (
 
 func (r *relief) level() float64 { return r.from.Level(r.resource) }
 
-func (r *relief) overloaded() bool { return r.resource.isRate() && r.level() >= saturated }
+func (r *relief) overloaded() bool { return r.urgent && r.level() >= saturated }
 
 func (r *relief) carryOut() {
 	if r.level() <= r.hot { // the moves for another resource were enough
