@@ -122,15 +122,3 @@ func (l *pull) priority() float64 {
 	}
 	return grid.Relief(l.Load, l.left())
 }
-
-// caching asks for values if the service is busy for its size, or may be. Caching its values costs a third of a copy's
-// CPU time, and one that spends under 1% of a core on 100 MiB would not earn that back.
-func (l *pull) caching() store.Caching {
-	switch {
-	case l.Copy.Staged:
-		return store.CacheHotKeys
-	case l.Load == 0 || grid.Relief(l.Load, l.Copy.Bytes) >= grid.Relief(0.01, 100<<20):
-		return store.CacheValues
-	}
-	return store.CacheSummaries
-}

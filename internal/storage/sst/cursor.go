@@ -112,23 +112,24 @@ func (c *Cursor) descend(depth int) error {
 	return c.levels[depth].enter(h)
 }
 
-// take shows the data's entry, or the next that is not an older one of the same key with its value elsewhere.
+// take shows the data's entry, or the next that isn't hidden. So no key comes twice.
 func (c *Cursor) take(found bool, err error) error {
 	depth := len(c.levels) - 1
 	for l := &c.levels[depth]; found; found, err = c.next(depth) {
 		end := len(l.key) - tagBytes
-		c.Key, c.Value = l.key[:end:end], l.value
-		switch kind := l.key[end] &^ obsoleteBit; {
+		switch kind := l.key[end]; {
+		case kind&obsoleteBit != 0:
+			continue
 		case kind != kindSet:
-			c.Present = kind == kindSetWithDelete
-			return nil
+			c.Value, c.Present = l.value, kind == kindSetWithDelete
 		case len(l.value) > 0 && l.value[0]&elsewhereBits == 0:
 			c.Value, c.Present = l.value[1:], true
-			return nil
-		case l.key[end]&obsoleteBit == 0:
+		default:
 			c.Key = nil
 			return fmt.Errorf("%w: a value", ErrMalformed)
 		}
+		c.Key = l.key[:end:end]
+		return nil
 	}
 	c.Key = nil
 	return err

@@ -51,7 +51,7 @@ const (
 
 	separatorTag = 1<<64 - 1<<8 | kindSeparator
 
-	// The value of a kindSet begins with a byte in which these bits say that it lies elsewhere.
+	// The value of a kindSet begins with a byte in which these bits say that it lies elsewhere. Only a hidden one does.
 	elsewhereBits = 0xc0
 )
 

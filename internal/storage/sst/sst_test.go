@@ -211,7 +211,7 @@ func TestACursorFindsWhatEitherWriterHasWritten(t *testing.T) {
 }
 
 // Only a compaction writes these kinds, and several entries of one key.
-func TestACursorGivesTheNewestEntryOfAKeyFirst(t *testing.T) {
+func TestACursorGivesOnlyTheNewestEntryOfAKey(t *testing.T) {
 	var file objstorage.MemObj
 	w := pebblesWriter(&file)
 	add := func(key string, sequence pebble.SeqNum, kind pebble.InternalKeyKind, value string) {
@@ -219,6 +219,7 @@ func TestACursorGivesTheNewestEntryOfAKeyFirst(t *testing.T) {
 	}
 	add("a", 9, pebble.InternalKeyKindSet, "new")
 	add("a", 8, pebble.InternalKeyKindSet, "old")
+	add("a", 7, pebble.InternalKeyKindDelete, "")
 	add("b", 7, pebble.InternalKeyKindSetWithDelete, "whole")
 	must(t, w.Close())
 	got, err := scan(file.Data())

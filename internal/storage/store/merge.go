@@ -31,7 +31,7 @@ type merger struct {
 	tables  *tablePool
 	cursors cursorHeap
 	sought  []byte
-	visited []byte // the last key that each has passed
+	visited []byte // the last key that each has passed, of those that several cursors may have
 }
 
 // newMerger is given the runs newest first. They must have no deletion of a range that covers any of the keys.
@@ -64,7 +64,7 @@ func (m *merger) moved(err error) error {
 		return &tableError{m.cursors[0].path, err}
 	case m.cursors[0].key == nil:
 		heap.Pop(&m.cursors).(*cursor).close()
-	case !m.cursors.topStays():
+	default:
 		heap.Fix(&m.cursors, 0)
 	}
 	return nil
@@ -114,7 +114,10 @@ func (m *merger) each(visit func(key, value []byte, present bool) bool) error {
 			err = c.next()
 		case visit(c.key, c.value, c.present):
 			m.visited = append(m.visited[:0], c.key...)
-			err = c.next()
+			var stopped bool
+			if stopped, err = c.visitBelow(m.cursors.secondKey(c.end), visit); stopped {
+				return nil
+			}
 		default:
 			return nil
 		}
@@ -167,6 +170,17 @@ func (c *cursor) open(tables *tablePool) (err error) {
 func (c *cursor) seek(key []byte) error { return c.take(c.iter.Seek(key)) }
 func (c *cursor) next() error           { return c.take(c.iter.Next()) }
 
+// visitBelow moves on, and visits the keys that are below any other cursor's. One table has most of a range's keys, so this is the usual case.
+func (c *cursor) visitBelow(limit []byte, visit func(key, value []byte, present bool) bool) (stopped bool, err error) {
+	it := c.iter
+	for err = it.Next(); it.Key != nil && bytes.Compare(it.Key, limit) < 0; err = it.Next() {
+		if !visit(it.Key, it.Value, it.Present) {
+			return true, c.take(nil)
+		}
+	}
+	return false, c.take(err)
+}
+
 func (c *cursor) take(err error) error {
 	if c.key, c.value, c.present = c.iter.Key, c.iter.Value, c.iter.Present; bytes.Compare(c.key, c.end) >= 0 {
 		c.key = nil
@@ -194,9 +208,12 @@ func (h cursorHeap) Less(i, j int) bool {
 	return cmp.Or(bytes.Compare(h[i].key, h[j].key), h[i].age-h[j].age) < 0
 }
 
-// topStays is the usual case, since one table has most of a range's keys.
-func (h cursorHeap) topStays() bool {
-	return (len(h) < 2 || h.Less(0, 1)) && (len(h) < 3 || h.Less(0, 2))
+// secondKey returns the lowest key of all cursors but the top one, or the end if that is lower.
+func (h cursorHeap) secondKey(end []byte) []byte {
+	for _, c := range h[1:min(3, len(h))] {
+		end = minKey(end, c.key)
+	}
+	return end
 }
 
 func (h *cursorHeap) Pop() any {

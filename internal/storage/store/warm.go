@@ -17,8 +17,10 @@ import (
 type Caching uint8
 
 const (
-	// CacheSummaries is for a service that is idle for its size.
-	CacheSummaries Caching = iota
+	// CacheNothing is for the first round of a service that is idle for its number of keys.
+	CacheNothing Caching = iota
+	// CacheSummaries is for one that is idle for its size.
+	CacheSummaries
 	// CacheValues is for one that will be busy as soon as it arrives.
 	CacheValues
 	// CacheHotKeys is for a staged copy, which may hold its memory for days. Its first round may fill an eighth of the
@@ -52,12 +54,12 @@ func (in *Ingest) cachePage(pairs []byte) {
 // ingests together may win up to half of the cache so.
 func (in *Ingest) mayCacheValues() bool {
 	room := in.room
-	return in.caching != CacheSummaries && in.withinStagedShare(room.warming.Load()) && !in.cache.crowded() &&
+	return in.caching > CacheSummaries && in.withinStagedShare(room.warming.Load()) && !in.cache.crowded() &&
 		(room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
 }
 
 func (in *Ingest) mayCacheSummaries() bool {
-	return !in.cache.crowded() && !in.room.tooManySummaries() && in.withinStagedShare(in.room.summaries.Load()/2)
+	return in.caching != CacheNothing && !in.cache.crowded() && !in.room.tooManySummaries() && in.withinStagedShare(in.room.summaries.Load()/2)
 }
 
 func (in *Ingest) cacheChange(p place, key, value []byte, present bool) {
