@@ -52,8 +52,8 @@ func drawGrid(r *rand.Rand) (g Grid) {
 	return g
 }
 
-func eachDrawnGrid(t *testing.T, check func(g Grid, r *rand.Rand) error) {
-	for seed := range uint64(slow.Size(3_000, 40_000)) {
+func eachDrawnGrid(t *testing.T, grids uint64, check func(g Grid, r *rand.Rand) error) {
+	for seed := range grids {
 		r := rand.New(rand.NewPCG(seed, 0))
 		g := drawGrid(r)
 		before := fmt.Sprint(g)
@@ -119,7 +119,7 @@ func drawLimits(r *rand.Rand) Limits {
 
 func TestNoRebalancingMakesADrawnGridWorse(t *testing.T) {
 	plans := 0
-	eachDrawnGrid(t, func(g Grid, r *rand.Rand) error {
+	eachDrawnGrid(t, slow.Size[uint64](3_000, 40_000), func(g Grid, r *rand.Rand) error {
 		limits := drawLimits(r)
 		p := g.Rebalance(limits)
 		if fmt.Sprint(p) != fmt.Sprint(g.Rebalance(limits)) {
@@ -139,7 +139,7 @@ func TestNoRebalancingMakesADrawnGridWorse(t *testing.T) {
 }
 
 func TestNoEveningMakesADrawnGridWorse(t *testing.T) {
-	eachDrawnGrid(t, func(g Grid, r *rand.Rand) error {
+	eachDrawnGrid(t, slow.Size[uint64](3_000, 40_000), func(g Grid, r *rand.Rand) error {
 		by, limits := Measure(r.IntN(3)), drawLimits(r)
 		p := g.Even(by, limits)
 		squares := func(g Grid) (sum float64) {
@@ -157,7 +157,7 @@ func TestNoEveningMakesADrawnGridWorse(t *testing.T) {
 
 // A group that stays overloaded has no free service that would plainly fit elsewhere.
 func TestARebalancingLeavesNoOverloadThatOneMoveWouldEase(t *testing.T) {
-	eachDrawnGrid(t, func(g Grid, _ *rand.Rand) error {
+	eachDrawnGrid(t, slow.Size[uint64](3_000, 40_000), func(g Grid, _ *rand.Rand) error {
 		p := g.Rebalance(unlimited)
 		after, c := apply(g, p.Moves), filledMarks(DefaultHot)
 		gives := func(id uint32) bool { return slices.ContainsFunc(p.Moves, func(m Move) bool { return m.From == id }) }
@@ -181,7 +181,7 @@ func TestARebalancingLeavesNoOverloadThatOneMoveWouldEase(t *testing.T) {
 
 // No rest keeps these services from going to and fro.
 func TestRebalancingADrawnGridAgainAndAgainComesToAnEnd(t *testing.T) {
-	eachDrawnGrid(t, func(g Grid, _ *rand.Rand) error {
+	eachDrawnGrid(t, slow.Size[uint64](3_000, 40_000), func(g Grid, _ *rand.Rand) error {
 		for range 12 {
 			p := g.Rebalance(unlimited)
 			if len(p.Moves) == 0 {
@@ -197,7 +197,7 @@ func TestRebalancingADrawnGridAgainAndAgainComesToAnEnd(t *testing.T) {
 }
 
 func TestADrainOfADrawnGridEmptiesItsGroupOrSaysWhyNot(t *testing.T) {
-	eachDrawnGrid(t, func(g Grid, _ *rand.Rand) error {
+	eachDrawnGrid(t, slow.Size[uint64](3_000, 40_000), func(g Grid, _ *rand.Rand) error {
 		p, usual := g.Drain(&g[0]), g.usualHealth()
 		movable := len(g[0].busiestFirst(func(s *Service) bool { return !s.Fixed }))
 		if len(p.Moves) > movable || len(p.Moves) < movable && len(p.Notes) == 0 {
