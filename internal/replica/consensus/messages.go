@@ -107,6 +107,9 @@ func (n *Node) take(from int, e *envelope) {
 	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, e)
 	m, p := e.message, &n.peers[from]
+	if e.beat != 0 || fromLeader(m.GetType()) {
+		n.vote.punctuality.noteWord(n.World.Elapsed(), max(e.beat, m.GetTerm()), e.promised, n.Limits)
+	}
 	if e.beat == n.term && n.following() && n.lead == voterID(from) {
 		n.heardLeader(from, e.beat, e.promised)
 	}

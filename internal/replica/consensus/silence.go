@@ -14,13 +14,15 @@ import (
 // the words come, and its own ticks, and waits several times as long as the worst of those before it campaigns.
 //
 // So a punctual leader is missed after LeastElectionTimeout, and one on a crowded machine only after more than ElectionTimeout.
-// An idle leader promises nothing, since heartbeats are most of what an idle group costs.
+// An idle leader promises nothing, since heartbeats are most of what an idle group costs. journal/a-silent-leader.md has the figures.
 
 const (
 	// lateFactor is how many times as late as the worst so far a word may be.
 	lateFactor = 4
 	// rememberedSeconds is for how long a late word counts. A new leader, or one that was idle, must be punctual for as long.
 	rememberedSeconds = 8
+	// alarmSeconds is for how long a false alarm counts: a silence that outlasted LeastElectionTimeout, and yet ended.
+	alarmSeconds = 600
 	// steadyTicks is in how many ticks in a row the log must grow for its leader to make the promise.
 	steadyTicks = 5
 )
@@ -32,6 +34,10 @@ func promisedGap(l *limits.Consensus) time.Duration { return l.LeastElectionTime
 type punctuality struct {
 	needed [rememberedSeconds]time.Duration // the longest in each second, the present one first
 	second time.Duration
+
+	alarm, alarmAt time.Duration // the timeout that the false alarms call for, and when the last was
+	trustedTerm    uint64        // of the last word that promised another, if the timeout was short by then
+	trustedAt      time.Duration
 }
 
 func (p *punctuality) need(now, timeout time.Duration) {
@@ -44,11 +50,32 @@ func (p *punctuality) need(now, timeout time.Duration) {
 
 // noteGap takes the time between two events that were to be no more than expected apart.
 func (p *punctuality) noteGap(now, gap, expected time.Duration) {
-	p.need(now, expected+lateFactor*max(0, gap-expected))
+	p.need(now, timeoutAfter(gap, expected))
 }
 
+func timeoutAfter(gap, expected time.Duration) time.Duration {
+	return expected + lateFactor*max(0, gap-expected)
+}
+
+// noteWord looks for false alarms. It also takes the words of a leader that has been replaced meanwhile.
+func (p *punctuality) noteWord(now time.Duration, term uint64, promised bool, l *limits.Consensus) {
+	if now-p.alarmAt > alarmSeconds*time.Second {
+		p.alarm = 0
+	}
+	if gap := now - p.trustedAt; term == p.trustedTerm && gap >= l.LeastElectionTimeout.Get() && gap < longestTimeout(l) {
+		p.alarm, p.alarmAt = max(p.alarm, timeoutAfter(gap, promisedGap(l))), now
+	}
+	if promised && p.timeout(l) < l.ElectionTimeout.Get() {
+		p.trustedTerm, p.trustedAt = term, now
+	} else if term == p.trustedTerm {
+		p.trustedTerm = 0
+	}
+}
+
+func longestTimeout(l *limits.Consensus) time.Duration { return l.ElectionTimeout.Get() * 3 / 2 }
+
 func (p *punctuality) timeout(l *limits.Consensus) time.Duration {
-	return min(max(slices.Max(p.needed[:]), l.LeastElectionTimeout.Get()), l.ElectionTimeout.Get()*3/2)
+	return min(max(slices.Max(p.needed[:]), p.alarm, l.LeastElectionTimeout.Get()), longestTimeout(l))
 }
 
 // timeLeader measures the silence that a leader's word has just ended.

@@ -65,6 +65,19 @@ func TestALeaderThatHasBeenLateIsGivenLonger(t *testing.T) {
 	})
 }
 
+// Nothing tells the first such stall from a death. But the group remembers that it was wrong.
+func TestRareStallsCostOnlyOneElection(t *testing.T) {
+	steadyGroup(t, 3, 0, func(s *simulation, g *group, _ *service) {
+		s.stall(150*time.Millisecond, g.leader())
+		s.expectNoElection(func() {
+			for range 2 {
+				s.pass(12 * time.Second)
+				s.stall(150*time.Millisecond, g.leader())
+			}
+		})
+	})
+}
+
 // The followers wake first, and find that their leader has long been silent.
 func TestAStallOfAllReplicasUnseatsNoLeader(t *testing.T) {
 	steadyGroup(t, 3, 0, func(s *simulation, g *group, _ *service) {
