@@ -314,6 +314,7 @@ func TestReplicasThatAreBehindByLessThanTheOutageDoNotHoldAGroupBack(t *testing.
 func expectOnTimeAfterAnHoursOutage(t *testing.T, shape setup, behind time.Duration, slow func(*simulation) []*simworld.Hardware) {
 	scenario(t, shape, func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
+		s.pass(2 * time.Second) // a gateway that has yet to hear the group's time can't time an outage: that is S1003
 		restart := s.cutPower(g.members)
 		s.setClocks(-behind, slow(s)...)
 		s.Leap(time.Hour)
