@@ -1,0 +1,40 @@
+# Missing a silent leader sooner
+
+**The problem.** A follower waited 300 to 450 ms for any leader. With two groups of 7 at peak, a leader that fell silent cost its callers 565 to 698 ms: the timeout, and then its backlog.
+A killed one cost over 200 ms. The kernel closed its connections only 87 to 110 ms after the signal, probably once it had freed the process's memory.
+
+## Options
+
+| | |
+|---|---|
+| A fixed timeout of 90 ms, with ticks of 20 | An idle group would cost several times as much, and a crowded machine would elect all the time. |
+| A timeout from the gaps between words alone | When traffic ends, the gaps grow from 20 ms to 100 without warning. |
+| Mean and variance, as TCP does it | Stalls have a long tail. The worst of the recent ones says more than their variance. |
+| **A leader with steady work promises a word every 30 ms, and followers measure how late it is** | Chosen: [`silence.go`](../internal/replica/consensus/silence.go). |
+
+The timeout is 30 ms and four times the worst lateness of the last 8 s, between 90 and 450 ms. A follower's own late ticks count too, so a stall of the whole machine unseats nobody.
+A leader that is new, or was idle, has 300 ms for its first 8 s: that is when resends swamp it.
+
+With a short timeout the followers campaign in order of rank, and not at random. Their timeouts differ, so two may still ask at once. The one with the shorter log or the later rank then stops.
+
+## Needless elections
+
+In the simulation a group of five had a call every 20 ms for 300 s. Its leader was stalled for times from a Pareto distribution: at least 15 ms, of shape 1.5, and at most 1 s. Each figure is one run.
+
+| | round trip | before | with a memory of 8 s | and of false alarms |
+|---|---|---|---|---|
+| no stalls; or 2% of the frames lost, and delays of up to 20 ms | 2 and 100 ms | 0 | 0 | not run |
+| three stalls a second | 2 ms | 7 | 6 | 4 |
+| | 100 ms | 3 | 2 | 1 |
+| one in 2.5 s | 2 ms | 0 | 4 | 0 |
+| one in 10 s | 2 ms | 0 | 1 | 1 |
+| either of those | 100 ms | 0 | 0 | 0 |
+
+The wrong guess was that 8 s of memory would do. Stalls that came further apart each cost an election. So a silence of over 90 ms that ends after all now counts for ten minutes.
+**The first such stall after a calm still costs one election,** which it didn't before: nothing tells it from a death.
+
+STARVED
+
+## Waits
+
+WAITS
