@@ -86,7 +86,8 @@ func (k *link) peer() grid.NodeID { return grid.NodeID{Group: k.group, Index: k.
 
 func (c *streamSender) link(group grid.GroupID) *link {
 	if c.links[group] == nil {
-		c.links[group] = &link{group: group, probed: int(c.r.cfg.Self.Index), heardAt: -time.Hour}
+		// The replica with our own index is asked first. It is in our zone, so it has not been lost with another.
+		c.links[group] = &link{group: group, probed: int(c.r.cfg.Self.Index) - 1, heardAt: -time.Hour}
 		c.all = append(c.all, c.links[group])
 		c.probe(c.links[group])
 	}
