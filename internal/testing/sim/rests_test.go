@@ -81,8 +81,11 @@ func TestACallToARestingServiceEndsWhateverHappensMeanwhile(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(*simulation, *service){
 		"leader killed": func(s *simulation, _ *service) { s.After(time.Second, s.killOne(s.groups[0].leader())) },
-		"power cut":     func(s *simulation, _ *service) { s.After(time.Second, s.cutPower(s.groups[0].members)) },
-		"move":          func(s *simulation, c *service) { s.move(c, 1) },
+		"power cut": func(s *simulation, _ *service) {
+			s.outcomeOf(s.ask(s.deployOn(0)[0], testservice.Task{})) // the group's time stands still from its last entry, and not from the cut
+			s.After(time.Second, s.cutPower(s.groups[0].members))
+		},
+		"move": func(s *simulation, c *service) { s.move(c, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			shape := calm(2, 3)
