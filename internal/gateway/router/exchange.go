@@ -20,15 +20,16 @@ type asker struct {
 
 // An exchange is a request that waits for its response.
 type exchange struct {
-	id       uint64
-	frame    []byte
-	leaderOf *group      // it goes to this group's leader or, if that is nil,
-	node     grid.NodeID // to this replica
-	direct   bool        // it takes no relay
-	deadline time.Duration
-	resendAt time.Duration
-	backoff  time.Duration
-	done     func(response []byte, err error) // nil once it has been called
+	id        uint64
+	frame     []byte
+	leaderOf  *group      // it goes to this group's leader or, if that is nil,
+	impatient bool        // it ends if that leader is missing, since others can answer
+	node      grid.NodeID // to this replica
+	direct    bool        // it takes no relay
+	deadline  time.Duration
+	resendAt  time.Duration
+	backoff   time.Duration
+	done      func(response []byte, err error) // nil once it has been called
 }
 
 // Submit has a group's leader put body in the log, and gives done the state machine's response, or
@@ -122,7 +123,7 @@ func (a *asker) tend() {
 		switch {
 		case e.done == nil:
 			continue
-		case e.deadline <= a.now:
+		case e.deadline <= a.now, e.impatient && a.links.missing(e.leaderOf):
 			a.end(e, nil, ErrTimeout)
 		case e.resendAt <= a.now && (e.leaderOf == nil || e.leaderOf.usable()):
 			e.backoff = a.backOff(e.backoff)

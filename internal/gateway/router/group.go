@@ -72,6 +72,11 @@ func (l *links) down(g *group) bool {
 	return !g.usable() || g.overdue(l.now-g.heard) >= l.limits.RelayAfter.Get()
 }
 
+// missing reports whether a group has no leader, or one so quiet that its other replicas are probed.
+func (l *links) missing(g *group) bool {
+	return !g.usable() || l.limits.Silence.Reached(max(g.overdue(l.now-g.heard), l.unconfirmedFor(g)))
+}
+
 // overdue returns the part of a wait for the group that its distance doesn't explain. All timeouts count only that.
 func (g *group) overdue(wait time.Duration) time.Duration { return max(0, wait-g.roundTrip) }
 
@@ -112,7 +117,7 @@ func (l *links) tend(g *group) {
 		g.heard = l.now
 	} else if g.usable() && l.limits.LongSilence.Reached(g.overdue(l.now-g.heard)) {
 		l.suspect(g)
-	} else if !g.usable() || l.limits.Silence.Reached(max(g.overdue(l.now-g.heard), l.unconfirmedFor(g))) {
+	} else if l.missing(g) {
 		if l.limits.ProbeEvery.Reached(g.overdue(l.now - g.probed)) {
 			l.probe(g)
 		}

@@ -247,13 +247,15 @@ func (r *resolver) consult(s *search, groups []*group, patient bool, done func(a
 	}
 	missing := &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}
 	left, all := len(groups), true
+	var asked []*exchange
 	for _, g := range groups {
 		q := &control.Question{Kind: missing, Confirmed: g.id == grid.Registry}
 		timeout := r.limits.LookupTimeout.Get()
 		if patient && g.usable() {
 			timeout *= 4 // which allows for the registry's commit
 		}
-		r.asker.ask(&exchange{leaderOf: g}, q, timeout+2*g.roundTrip, func(report *control.Report, err error) {
+		asked = append(asked, &exchange{leaderOf: g})
+		r.asker.ask(asked[len(asked)-1], q, timeout+2*g.roundTrip, func(report *control.Report, err error) {
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}
@@ -265,6 +267,10 @@ func (r *resolver) consult(s *search, groups []*group, patient bool, done func(a
 			if left--; left == 0 || len(s.missing) == 0 {
 				left = 0
 				done(all)
+			} else if !patient && err == nil { // the rest have had their time, if their leaders are missing
+				for _, e := range asked {
+					e.impatient = true
+				}
 			}
 		})
 	}
