@@ -33,8 +33,10 @@ In the simulation a group of five had a call every 20 ms for 300 s. Its leader w
 The wrong guess was that 8 s of memory would do. Stalls that came further apart each cost an election. So a silence of over 90 ms that ends after all now counts for ten minutes.
 **The first such stall after a calm still costs one election,** which it didn't before: nothing tells it from a death.
 
-STARVED
+With real processes, a grid of each build ran at the same time on four shared cores, for 150 s, beside builds and tests. Groups had three replicas. The new build had no memory of false alarms yet.
 
-## Waits
-
-WAITS
+| | elections: before; after | hand-overs: before; after |
+|---|---|---|
+| 4 groups | 0; 0 | 0; 0 |
+| 4 groups, and 100 busy loops for 2 s in each 15 | 1; 1 | 0; 0 |
+| 7 groups, and 150 such loops | 2; 2 | 3; 1 |
