@@ -38,7 +38,7 @@ var doors = map[string]string{
 	"SetAudience": `{"address":"ADDRESS","audience":{"all":true}}`, "ListServices": `{"addresses":["ADDRESS"]}`, "Top": `{"addresses":["ADDRESS"]}`,
 	"Waits": `{"address":"ADDRESS"}`, "SlowCalls": `{"address":"ADDRESS"}`, "Explain": `{"address":"ADDRESS","start":"2027-01-01T00:00:00Z","wait":"1s"}`,
 	"ListMoves": `{}`, "Status": `{}`, "Directory": `{}`, "GetAutopilot": `{}`, "Plan": `{"drain":0}`, "ListTokens": `{}`, "ListTenants": `{}`,
-	"Logs": `{"address":"ADDRESS"}`, "Inspect": `{"address":"ADDRESS"}`,
+	"Logs": `{"address":"ADDRESS"}`, "Inspect": `{"address":"ADDRESS"}`, "Abandon": `{"address":"ADDRESS","olderThan":"0s"}`,
 	"Usage": `{"services":true}`, "RevokeToken": `{"id":"none"}`, "IssueToken": `{}`, "SetTenant": `{"name":"none"}`,
 }
 
