@@ -1,3 +1,55 @@
 # Tables in one pass
 
-**The problem.** A copy cost its receiver over 3 s of a core for each GiB, and its sender 1.6, where TLS, the socket and the write alone cost about 1.4 and 0.9.
+**The problem.** A copy went at 79 to 177 MiB/s on a core. TLS, the socket and the write alone cost a receiver about 1.3 s for each GiB, and it spent 4 with values of 2 KiB, and 10 with values of 32 B.
+A profile showed why. Pebble's writer copies each byte four times, and makes several calls and a trip to a pool for each block of 4 KiB. Its iterator copies twice. And each table was read back, through that iterator, to be summed.
+
+## Options
+
+| option | |
+|---|---|
+| Send a service's files as they are | They have the source's space number, and up to 1.6 times the live bytes. Pebble refused a table that a compaction had made. |
+| One follower of the source builds each table, and all seven receivers take that file | The plan. Only its copying was built, as a benchmark. |
+| Write past the page cache | Not built. A service's first misses after its takeover would go to the disk. |
+| **Keep the pages of pairs, and build and read tables with our own code** ([`storage/sst`](../internal/storage/sst/format.go)) | Chosen. |
+
+Seconds of CPU time for each GiB, in a benchmark that copies 256 MiB over TLS to a real disk and then reads it once more. Each is the median of three runs on a busy machine, where runs differ by up to a third.
+The files were ready-made, so their column leaves out the building, and the receiver checked neither their index nor their filter.
+
+| values | receiver: before | one pass | files | sender: before | one pass | files |
+|---|---|---|---|---|---|---|
+| 128 KiB | 2.5 | 2.1 | 1.9 | 1.6 | 1.1 | 1.2 |
+| 2 KiB | 4.2 | 2.1 | 2.0 | 1.7 | 1.4 | 1.0 |
+| 256 B | 5.9 | 2.6 | 2.0 | 2.4 | 1.2 | 1.1 |
+| 32 B | 10.6 | 4.8 | 2.6 | 4.4 | 2.4 | 1.3 |
+
+So files would gain little more, but for tiny values. There they would lose part of it again. A peer's table is input, and one with a wrong filter or index hides keys although its pairs add up. To check those is to hash
+every key and walk every block, which is what building them costs. Files also make seven receivers ask the same sender for the same stripe at about the same time, so the slowest sets the pace or the table is built again.
+
+With pages no byte of a peer's is ever parsed as a table, and rounds, resuming and the wire are as they were. Checkpoints, increments and catch-ups gain too, since they use the same writer and cursor.
+
+**The price** is 600 lines that know one of Pebble's formats, which the store had pinned already. The tests have Pebble read all that the writer writes, forward, backward and by its filter, compare the properties with those of Pebble's writer, and have the
+cursor read both writers' tables.
+
+## What each change gains
+
+From profiles of a move of 1 GiB in values of 2 KiB, between single replicas with one core each. One run each, in seconds.
+
+| change | before | after |
+|---|---|---|
+| the writer, without the system's calls | 0.5 | 0.2 |
+| summing each value in its block, in place of reading the table back | 0.5 | 0.1 |
+| the cursor, at the sender | 0.38 | 0.24 |
+| all that the receiver's lane does with pages | 2.2 | 1.2 |
+
+What is left at a receiver is mostly not ours: 0.8 s for the socket and AES, 0.55 for the write, and 0.2 for the reading after the takeover.
+
+**Reading back** had only ever read the page cache, a moment after the write. Now a value is summed where it lies in its block, and the block gets its checksum next. The reading after the takeover holds the disk to
+those checksums, before the source frees its copy.
+
+**Caching** cost more than all the rest with values of 32 B: 3.1 s of 4.8 for 256 MiB. The rule that decided it counted only bytes. It now counts 0.5 µs for each key too, and a first round is cached only if
+the service's load would earn that back in 10 s. Later rounds always are. That move took 2.3 s in place of 5.8, with no pacing. That includes a merge that stays in one table while no other has a key, which took its
+sender from 1.65 s to 0.64. I had meant never to cache a first round, but a service that writes all over [falls behind without it](warming-the-destination.md).
+
+**The disk.** A copy had 512 KiB on its way to the disk, and waited for that before it wrote more. It now has 2 MiB. Its tables are flushed together when they land, and a long copy lands up to eight at once, so a crash loses at most a fifth of it.
+
+**A wiped replica's** pages came through Pebble's iterator and block cache, with a new seek for each. A space that fills pages is now read as a move's is.

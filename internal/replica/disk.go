@@ -22,7 +22,7 @@ import (
 // ErrFormat means that the disk or the log holds something that a build with other formats has written.
 var ErrFormat = errors.New("this build can't read this replica's data")
 
-// maxIngestBytes is the most of a copy that is lost in a crash, and the size of its tables.
+// maxIngestBytes is the size of a copy's tables, and the most of a catch-up that is lost in a crash.
 const maxIngestBytes = 32 << 20
 
 // What a replica keeps in its folder.
@@ -130,7 +130,7 @@ func (r *Replica) storeOptions() store.Options {
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, MaxPile: r.cfg.MaxPile, Log: r.cfg.Log, OnDamage: r.fail,
 		IngestBytes: min(128*r.cfg.PageBytes, maxIngestBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 		HistoryBytes: r.cfg.HistoryBytes, Lockstep: r.cfg.Lockstep, Beside: func(a, b func()) { world.Beside(r.world, a, b) },
-		Overlap: func(n int, wait func(int)) { world.Overlap(r.world, n, wait) },
+		Overlap: func(n int, wait func(int)) { world.Overlap(r.world, n, wait) }, GiveTurn: func() { world.GiveTurn(r.world) },
 	}
 }
 

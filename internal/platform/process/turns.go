@@ -62,6 +62,9 @@ func GiveTurn() {
 	}
 }
 
+// GiveTurn serves world.GiveTurn.
+func (*World) GiveTurn() { GiveTurn() }
+
 // ShareTurn is GiveTurn for work that has a pace of its own, and must keep it even on a full core.
 func ShareTurn() {
 	if t := theTurns(); t.stintIsOver() {

@@ -143,6 +143,13 @@ func Beside(w World, a, b func()) {
 	b()
 }
 
+// GiveTurn lets calls go first, in the middle of a function of a Background lane. That must hold no lock which they need.
+func GiveTurn(w World) {
+	if w, ok := w.(interface{ GiveTurn() }); ok {
+		w.GiveTurn()
+	}
+}
+
 // Overlap calls wait with each number below n, and returns when all have returned. It is for functions of a Background lane
 // that only wait for a disk, so many may run at once, however few the cores.
 func Overlap(w World, n int, wait func(i int)) {

@@ -310,7 +310,12 @@ func (in *Ingest) add(page Page, p Progress) error {
 		err = in.tally.reach(p.Next)
 	}
 	switch {
-	case err != nil || p.Next != nil && in.cutBytes+in.table.bytes < in.store.ingestBytes:
+	case err != nil:
+	case p.Next != nil && in.cutBytes+in.table.bytes < in.landingBytes():
+		if in.table.bytes >= in.store.ingestBytes {
+			in.cutBytes += in.table.bytes
+			err = in.nextTable()
+		}
 	case in.whole:
 		err = in.landRestore(p)
 	case onePage:
@@ -326,9 +331,23 @@ func (in *Ingest) add(page Page, p Progress) error {
 	return err
 }
 
+// landingBytes is how much is made durable at a time. The copy stands still for the three flushes of a landing, so a long one lands
+// several tables together. A crash then loses no more than a fifth of it. A restore's owner counts on each table: see replica/squeeze.go.
+func (in *Ingest) landingBytes() int {
+	const mostTables, shareOfLanded = 8, 4
+	one := in.store.ingestBytes
+	if in.whole {
+		return one
+	}
+	landed := int(in.progress.Bytes) - in.cutBytes - in.table.bytes
+	return one * min(max(landed/shareOfLanded/one, 1), mostTables)
+}
+
 // write adds changes to the tables that have yet to land.
 func (in *Ingest) write(pairs []byte) error {
+	turns := in.store.newTurns()
 	return EachChange(pairs, func(key, value []byte, present bool) error {
+		turns.count()
 		own := key
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -61,4 +63,43 @@ func readWithPebble(t *testing.T, s *Store, sp SpaceID) map[string]string {
 	}
 	must(t, it.Close())
 	return pairs
+}
+
+// The middle space has been dropped, and the last has a hole. A bulk read knows nothing of deleted ranges.
+func TestTheWholeStoreIsReadPastTheBlockCacheWithNoStrayKey(t *testing.T) {
+	const keys = 40_000
+	s, err := Open(vfs.NewMem(), "store", Options{})
+	must(t, err)
+	defer s.Close()
+	fillSpace(t, s, 1, keys)
+	for i := range 2 * 300 {
+		s.Set(SpaceID(2+i%2), benchKey(nil, i), make([]byte, 1<<10))
+	}
+	checkpoint(t, s, 7)
+	s.Drop(2)
+	s.DropRanges(3, []Range{{benchKey(nil, 200), benchKey(nil, 400)}})
+	s.Unset(1, benchKey(nil, keys/2))
+	checkpoint(t, s, 8)
+	snapshot, err := s.Pin()
+	must(t, err)
+	defer snapshot.Close()
+	before := s.db.Metrics().BlockCache.Size
+	read := readAll(t, func(from []byte) (Page, error) { return snapshot.ReadPage(from, 32<<10) })
+	if cached := s.db.Metrics().BlockCache.Size - before; cached > keys*benchValueBytes/4 {
+		t.Errorf("it has put %d bytes in the cache", cached)
+	}
+	want := map[string]string{}
+	must(t, snapshot.read(func(it *pebble.Iterator) {
+		it.SetBounds(sharedRange.Start, sharedRange.End)
+		for ok := it.First(); ok; ok = it.Next() {
+			want[string(it.Key())] = string(it.Value())
+		}
+	}))
+	if !maps.Equal(read, want) {
+		t.Errorf("it has read %d pairs, not %d, or they differ", len(read), len(want))
+	}
+	gone, err := snapshot.ReadPage(appendDataKey(nil, 2, benchKey(nil, 10)), 1)
+	if must(t, err); bytes.Contains(gone.Pairs, appendDataKey(nil, 2, nil)) {
+		t.Error("a page that starts in the dropped space has a pair of that")
+	}
 }

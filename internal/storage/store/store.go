@@ -72,7 +72,7 @@ type Options struct {
 	CacheBytes int
 	// BlockCacheBytes is the budget for Pebble's filters, indices and blocks.
 	BlockCacheBytes int
-	// IngestBytes is how much of a bulk copy is made durable at a time.
+	// IngestBytes is the size of a bulk copy's tables, and how much of it is at first made durable at a time.
 	IngestBytes int
 	// HistoryBytes bounds the tables of past checkpoints that are kept for deltas. Zero keeps none.
 	HistoryBytes int64
@@ -82,6 +82,8 @@ type Options struct {
 	Beside func(a, b func())
 	// Overlap, if set, calls a function that waits for the disk with each number below n, perhaps many at once, and returns when all have.
 	Overlap func(n int, wait func(i int))
+	// GiveTurn, if set, lets calls go first. Background work calls it now and then, with no lock that the machine lane needs.
+	GiveTurn func()
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
@@ -117,6 +119,7 @@ type Store struct {
 	ingestBytes  int
 	sideBySide   func(a, b func())             // or nil
 	overlap      func(n int, wait func(i int)) // or nil
+	giveTurn     func()                        // or nil
 	lockstep     bool                          // see Options.Lockstep; false until compactions may run
 	random       func(n uint64) uint64         // for skipNumbers
 
@@ -169,7 +172,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	s := &Store{
 		fs:          fsys,
 		dir:         fsys.PathJoin(dir),
-		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap,
+		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap, giveTurn: o.GiveTurn,
 		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))

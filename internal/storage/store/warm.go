@@ -47,7 +47,11 @@ func (in *Ingest) cachePage(pairs []byte) {
 	if in.progress.Since == 0 && !in.mayCacheValues() && !in.mayCacheSummaries() {
 		return // in the first round no key comes twice, so there is nothing to correct either
 	}
-	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) { in.cacheChange(p, key, value, value != nil) })
+	turns := in.store.newTurns()
+	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) {
+		in.cacheChange(p, key, value, value != nil)
+		turns.count()
+	})
 }
 
 // mayCacheValues goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All

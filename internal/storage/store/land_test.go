@@ -79,3 +79,38 @@ func TestACopyThatIsDroppedDoesNotKeepOthersFromLanding(t *testing.T) {
 		}
 	}
 }
+
+func TestALongCopyLandsSeveralTablesAtOnceAndLosesAtMostAFifth(t *testing.T) {
+	const tableBytes, tables = 16 << 10, 200
+	turns := 0
+	s, err := Open(vfs.NewMem(), "store", Options{IngestBytes: tableBytes, GiveTurn: func() { turns++ }})
+	must(t, err)
+	defer s.Close()
+	in, err := s.Ingest(1)
+	must(t, err)
+	defer in.Close()
+	in.KeepSum()
+	var want Sum
+	for n, value := 0, make([]byte, 20); !in.Progress().Done; {
+		page := Page{Index: 1}
+		for len(page.Pairs) < tableBytes {
+			page.Pairs, want = AppendPair(page.Pairs, benchKey(nil, n), value), want.Plus(SumOf(benchKey(nil, n), value))
+			n++
+		}
+		if in.Progress().Bytes < tables*tableBytes {
+			page.Next = benchKey(nil, n)
+		}
+		must(t, in.Add(page, 1))
+		landed, err := s.Arrived(1)
+		if must(t, err); landed.Bytes < in.Progress().Bytes*4/5-tableBytes {
+			t.Fatalf("of %d bytes, only %d have landed", in.Progress().Bytes, landed.Bytes)
+		}
+	}
+	runs, err := s.listRuns(dataRange(1, nil))
+	if must(t, err); len(runs) < tables || s.ingests.Load() > tables/4 || in.Progress().Sum != want {
+		t.Errorf("%d tables have landed in %d steps, with the sum %v and not %v", len(runs), s.ingests.Load(), in.Progress().Sum, want)
+	}
+	if turns < tables {
+		t.Errorf("calls have had %d turns in %d pages", turns, tables)
+	}
+}
