@@ -39,6 +39,7 @@ A queue for each instance would have changed the checkpoint, the freeze, and the
 
 **Migrations** are a list in the partition, and an instance runs those that it has missed in the transaction of its next message. Running all of them in the background would make an upgrade take as long as a pass over the class.
 With a list, a misspelt name would have broken every instance, so the upgrade runs it for one. And going back to the old module would have broken all that were asleep, so that takes the last migration back.
+At first that was judged from the present module, and a migration was listed again with each module. Both were wrong: see [L2240](bugs/L2240-a-class-ran-a-migration-twice.md) and [L2241](bugs/L2241-a-migration-that-was-taken-back-returned.md).
 
 ## Figures
 

@@ -526,6 +526,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L2170](L2170-a-second-restore-hid-a-left-backup.md): a second restore hid that a backup had been left behind.
 - [L2130](L2130-a-restore-by-a3ed2929-left-no-branch.md): `revive` took a backup that a restore by a3ed2929 had left behind.
 - [L2200](L2200-a-stand-in-went-by-its-heirs-clock.md): with slow clocks, a lost service's stand-in rejected the resend of a call that had run.
+- [L2240](L2240-a-class-ran-a-migration-twice.md): a class's instances ran a migration twice.
+- [L2241](L2241-a-migration-that-was-taken-back-returned.md): a migration that a class had taken back returned with the next upgrade.
+- [L2242](L2242-a-timer-ran-though-a-migration-had-cancelled-it.md): an instance's timer ran, though its migration had cancelled it.
 - [L827](L827-a-lost-call-was-told-bad-stamp.md): after a restore, a lost call's resend was told `bad_stamp`.
 - [L828](L828-revive-discarded-a-sources-final-copy.md): `revive` discarded the final copy that a move's source held.
 - [L829](L829-the-manuals-restore-did-not-wait.md): the manual's restore let a lost call run again.
@@ -683,6 +686,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refused what a wipe had left.
 - [S1570](S1570-many-small-writers-outrun-a-slow-disk.md): hundreds of small writers outrun a slow disk.
 - [S2200](S2200-a-wiped-follower-stopped-its-group.md): one wiped follower stopped its whole group.
+- [S2243](S2243-one-instances-timers-starved-its-neighbours.md): one instance's timers starved those of its partition.
 - [S965](S965-calls-wait-for-a-slow-checkpoint.md): all of a group's calls wait for a slow checkpoint.
 - [P819](P819-a-wait-for-a-module-was-a-backlog.md): an idle group refused calls when its budget for modules was lowered.
 - [P1502](P1502-a-warm-group-hid-an-idle-one.md): a warm group hid an idle one from `rebalance`.

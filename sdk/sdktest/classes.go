@@ -61,10 +61,12 @@ func (g *Grid) find(address string) *service {
 
 func (g *Grid) migrateClass(c *class, to sdk.Service, migration string) (err error) {
 	before, instances := *c, g.instancesOf(c)
-	if c.Service = to; len(instances) == 0 {
+	if c.Service = to; !slices.Contains(c.migrations, migration) {
+		c.migrations = append(c.migrations, migration)
+	}
+	if len(instances) == 0 {
 		return nil
 	}
-	c.migrations = append(c.migrations, migration)
 	if err = g.atomically(instances[0], caller{}, nil, func(*handling, *sdk.Context) error { return nil }); err != nil {
 		*c = before
 	}
@@ -103,9 +105,11 @@ func (h *handling) Destroy() {
 	h.incarnation, h.migrated = h.incarnation+1, len(h.service.class.migrations)
 }
 
+func (h *handling) destroyed() bool { return h.incarnation != h.service.incarnation }
+
 // endDestroyedTickets ends the replies that an instance had deferred before the handler which has destroyed it.
 func (h *handling) endDestroyedTickets() {
-	if h.incarnation == h.service.incarnation {
+	if !h.destroyed() {
 		return
 	}
 	for _, ticket := range slices.Sorted(maps.Keys(h.service.deferred)) {

@@ -13,11 +13,12 @@ import (
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
-	grid    *Grid
-	service *service
-	caller  caller
-	answer  answer // of the current call, until it is deferred
-	fired   *timer // the one whose handler this is
+	grid      *Grid
+	service   *service
+	caller    caller
+	answer    answer   // of the current call, until it is deferred
+	fired     *timer   // the one whose handler this is
+	cancelled []string // timers' names
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()
@@ -89,7 +90,9 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 
 func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
 	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(h *handling, c *sdk.Context) error {
-		if s.Outcomes[method] == nil {
+		if h.destroyed() { // by a migration
+			return nil
+		} else if s.Outcomes[method] == nil {
 			return unknown(method)
 		}
 		return s.Outcomes[method](c, o)
@@ -101,6 +104,9 @@ func (g *Grid) runTimer(s *service, name string) {
 	delete(s.timers, name)
 	s.noteFiring(t)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+		if _, replaced := h.timers[name]; replaced || slices.Contains(h.cancelled, name) || h.destroyed() { // by a migration
+			return nil
+		}
 		if h.fired = &t; s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
@@ -117,6 +123,9 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 	s.deferred[ticket] = call
 	s.noteFiring(fired)
 	err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+		if _, open := h.deferred[ticket]; !open || h.destroyed() { // by a migration
+			return nil
+		}
 		if h.fired = &fired; s.Timeouts[call.method] == nil {
 			panic(unknown(call.method))
 		}

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/storage/store"
 )
 
@@ -107,7 +108,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 			s.module, result.Failure, w.migrated = before, []byte(err.Error()), append(w.migrated, result)
 			return 0
 		}
-		t.upgradedFrom = &before
+		t.upgrade = &instances.Upgrade{From: instances.Module(before), To: instances.Module(s.module), RunID: order.run}
 		forInstance(t, key)
 	}
 	e := w.run(t)
@@ -115,6 +116,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 		s.module, result.Failure = before, append([]byte{}, e.Err.Error()...)
 		w.env.Note("migration failed")
 	} else {
+		result.RanBefore = s.partition && t.upgrade.Repeated
 		w.env.Note("migrated")
 	}
 	if !e.Verdict.Undone() {

@@ -53,6 +53,9 @@ func (s *service) migrationRuns() (runs []uint64) {
 // setModule takes a row's module. Other code begins with no runs, as in the registry's list. But a revival loads the record
 // first, and only then brings back the code that it belongs to.
 func (s *service) setModule(module moduleHash) {
+	if module != s.module && s.partition && !s.partial() {
+		s.switchMigrations(module)
+	}
 	if module != s.module && s.phase() != awaitingBackup {
 		if old, ok := s.records.Get(migratedKey); ok {
 			s.records.Erase(migratedKey, store.SumOf(migratedKey, old))

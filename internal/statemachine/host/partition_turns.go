@@ -4,9 +4,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/host/timers"
 )
 
 // A partition's queues are served in order of arrival, which costs nothing while they are short. A long one is put in another order
@@ -22,11 +24,50 @@ func (w *shard) shareTurns(s *service, q *mailbox.Queue) {
 	}
 	steps := max(q.Len()/leastSteps, int(int64(q.Len())*int64(longWait)/int64(wait)), 1)
 	period := uint64(1) << (bits.Len(uint(steps)) - 1)
-	due := (s.handled*0x9e3779b97f4a7c15>>32)%period == 0 // the two queues may take their steps in a rhythm
+	due := s.drawForStep()%period == 0
 	if !due || slices.ContainsFunc(w.host.migrations, func(m waitingMigration) bool { return m.service == s }) {
 		return
 	}
 	w.env.Note("instances take turns")
 	w.ledger.Charge(q.Len()*budgets.ReviewWork, 0)
 	q.Rearrange(instances.TakeTurns)
+}
+
+// drawForStep returns a number that has no rhythm, as the kinds of work that take a service's steps may have.
+func (s *service) drawForStep() uint64 { return s.handled * 0x9e3779b97f4a7c15 >> 32 }
+
+// shareTimers returns the timer that a partition is to run, given its first and that one's time. Each instance's timers run in their
+// order. But those of one may be behind for ever, so then some steps go to an instance that is drawn from those with a timer due.
+func (w *shard) shareTimers(s *service, first timers.Name, at grid.Time) timers.Name {
+	const (
+		period        = 8 // steps, of which one is drawn
+		mostInstances = 64
+		mostTimers    = 8192 // that are looked at for that
+	)
+	behind, draw := at < s.calendar.Add(-w.limits.LongWait.Get()), s.drawForStep()
+	if !behind || draw%period != 0 || s.looksUp {
+		return first
+	}
+	firsts, seen, looked := []timers.Name{first}, map[string]bool{s.instanceOf(first): true}, 0
+	for name := range s.timers.Until(s.calendar) {
+		if key := s.instanceOf(name); !seen[key] {
+			if seen[key] = true; s.timers.Find(name).NotBefore <= s.calendar {
+				firsts = append(firsts, name)
+			}
+		}
+		if looked++; looked == mostTimers || len(seen) == mostInstances {
+			break
+		}
+	}
+	w.ledger.Charge(looked*budgets.ReviewWork, 0)
+	return firsts[draw/period%uint64(len(firsts))]
+}
+
+// instanceOf returns the key of the instance that has one of a partition's timers or timeouts.
+func (s *service) instanceOf(name timers.Name) string {
+	if name.Ticket != 0 {
+		return s.tickets.Owner(name.Ticket)
+	}
+	key, _, _ := name.Instance()
+	return key
 }

@@ -40,7 +40,7 @@ func (t *handler) between(own []byte, other *row, others []byte) {
 func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 	switch {
 	case t.instance == "" && t.message.Kind == sandbox.KindMigration: // it has no data to migrate
-		return failing{}
+		return t.upgrade
 	case t.instance == "":
 		return failing{errNoInstance}
 	case t.erases:
@@ -48,8 +48,7 @@ func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 	}
 	t.scoped = true
 	return w.instance.Begin(instances.Run{
-		Key: t.instance, Code: code, Module: instances.Module(t.service.module), Upgrade: (*instances.Module)(t.upgradedFrom),
-		Effects: w.executor.Staged(), Limits: w.limits,
+		Key: t.instance, Code: code, Upgrade: t.upgrade, Timer: t.timer, Effects: w.executor.Staged(), Limits: w.limits,
 	})
 }
 
@@ -174,6 +173,16 @@ func (s *service) firstInstance() (string, error) {
 		})
 		return key, value
 	})
+}
+
+// switchMigrations comes before a partition gets another module without a migration. No handler need follow, so it can't be left to one.
+func (s *service) switchMigrations(to moduleHash) {
+	key := append([]byte{record.TagData}, instances.MigrationsKey...)
+	before, _ := s.records.Get(key)
+	if after := instances.Switched(before, instances.Module(s.module), instances.Module(to)); !slices.Equal(before, after) {
+		old := store.SumOf(key, before)
+		s.data = s.data.Plus(s.records.Write(key, after, old).Minus(old))
+	}
 }
 
 // countInstance notes a run for meridian top.

@@ -213,7 +213,7 @@ func (g *classBench) upgrade(code, migration string) (failure string) {
 		return ""
 	}
 	g.handler = g.migration
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(partition), Module: hash[:], Method: migration}}}).Encode())
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(partition), Module: hash[:], Method: migration, Run: grid.MigrationRun(migration, "")}}}).Encode())
 	g.wait(time.Millisecond)
 	if failure = string(g.toRegistry[len(g.toRegistry)-1].GetMigrated().GetFailure()); failure != "" {
 		g.version = before
@@ -223,12 +223,7 @@ func (g *classBench) upgrade(code, migration string) (failure string) {
 
 func TestEachInstanceRunsTheMigrationsThatItHasMissed(t *testing.T) {
 	g := newClassBench(t)
-	read := func(key string) string {
-		return g.do(key, func(h sandbox.Host, _ *sandbox.Message) error {
-			value, _ := h.Get([]byte("0"))
-			return h.Reply(value)
-		})
-	}
+	read := g.read
 	for _, key := range []string{"first", "sleeper", "spared", "waker"} {
 		g.put(key, 1, 0)
 	}
@@ -247,4 +242,107 @@ func TestEachInstanceRunsTheMigrationsThatItHasMissed(t *testing.T) {
 		g.expect(read(key), "replied"+want)
 		g.expect(read(key), "replied"+want)
 	}
+}
+
+func (g *classBench) read(key string) string {
+	return g.do(key, func(h sandbox.Host, _ *sandbox.Message) error {
+		value, _ := h.Get([]byte("0"))
+		return h.Reply(value)
+	})
+}
+
+func TestAMigrationThatWasTakenBackStaysSoUntilItIsWanted(t *testing.T) {
+	for _, story := range []struct{ code, migration, first, others string }{
+		{"mended code", "", " A", ""},
+		{"has A by chance", "", " A", ""},
+		{"has only B", "B", " AB", " B"},
+		{"has A", "", " A", " A"},
+		{"has A, mended", "A", " A", " A"},
+	} {
+		g := newClassBench(t)
+		g.put("first", 1, 0)
+		g.put("sleeper", 1, 0)
+		g.upgrade("has A", "A")
+		g.upgrade("code", "")
+		g.put("young", 1, 0)
+		g.restart()
+		g.expect(g.upgrade(story.code, story.migration), "")
+		g.expect(g.read("first"), "replied"+story.first)
+		g.expect(g.read("sleeper"), "replied"+story.others)
+		g.expect(g.read("young"), "replied"+story.others)
+	}
+}
+
+func TestAnInstanceRunsAMigrationOnceWhateverCodeBringsIt(t *testing.T) {
+	for _, old := range [][]string{{"first", "sleeper"}, nil} {
+		g := newClassBench(t)
+		for _, key := range old {
+			g.put(key, 1, 0)
+		}
+		g.upgrade("has A", "A")
+		g.put("young", 1, 0)
+		g.expect(g.upgrade("has A, mended", "A"), "") // as for a class whose upgrade has stopped at a later partition
+		g.expect(g.toRegistry[len(g.toRegistry)-1].GetMigrated().RanBefore, "true")
+		g.expect(g.read("young"), "replied")
+		for _, key := range old {
+			g.expect(g.read(key), "replied A")
+		}
+	}
+}
+
+func TestATimerThatItsInstancesMigrationEndsDoesNotRun(t *testing.T) {
+	for want, migration := range map[string]func(sandbox.Host, *sandbox.Message) error{
+		"[]": func(h sandbox.Host, _ *sandbox.Message) error { return h.CancelTimer([]byte("t")) },
+		"[new]": func(h sandbox.Host, m *sandbox.Message) error {
+			return h.SetTimer([]byte("t"), m.Now, []byte("new"), nil)
+		},
+		"[old]":   func(h sandbox.Host, _ *sandbox.Message) error { return h.CancelTimer([]byte("other")) },
+		"[] gone": destroy,
+	} {
+		g := newClassBench(t)
+		g.put("first", 1, 0)
+		g.put("sleeper", 1, 0)
+		g.do("sleeper", func(h sandbox.Host, m *sandbox.Message) error {
+			return h.SetTimer([]byte("t"), m.Now+int64(time.Second), []byte("old"), nil)
+		})
+		g.upgrade("has A", "A")
+		var fired []string
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			if m.Kind == sandbox.KindMigration {
+				return migration(h, m)
+			}
+			fired = append(fired, string(m.Method))
+			return nil
+		}
+		for range 3 {
+			g.wait(time.Second)
+		}
+		g.expect(fired, strings.TrimSuffix(want, " gone"))
+	}
+}
+
+func TestInstancesTimersThatAreBehindDoNotHoldUpAnothers(t *testing.T) {
+	g := newClassBench(t)
+	last, steps, quiet := map[string]int64{}, 0, []string{}
+	handler := func(h sandbox.Host, m *sandbox.Message) error {
+		switch {
+		case m.Self == "c@quiet" && m.Kind == sandbox.KindTimer:
+			quiet = append(quiet, string(m.Method))
+			return nil
+		case m.Self == "c@quiet":
+			set := func(name string, after time.Duration) error {
+				return h.SetTimer([]byte(name), m.Now+int64(after), []byte(name), nil)
+			}
+			return errors.Join(set("b", 1), set("a", 2), set("never", time.Hour))
+		}
+		steps, last[m.Self] = steps+1, last[m.Self]+1 // a schedule that is decades behind
+		return h.SetTimer([]byte("step"), last[m.Self], []byte("step"), nil)
+	}
+	for _, key := range []string{"hot", "hotter", "quiet"} {
+		g.do(key, handler)
+	}
+	for steps = 0; steps < 50_000 && len(quiet) < 3; {
+		g.wait(time.Millisecond)
+	}
+	g.expect(quiet, "[b a]")
 }

@@ -33,9 +33,13 @@ func (s *service) nextTimer() grid.Time {
 // fireTimer runs the earliest timer, which stays if its handler is stopped. If that was for full disks, all
 // of the service's timers wait, for it may be about to cancel the next.
 func (w *shard) fireTimer(s *service) int64 {
-	name, _ := s.timers.Next()
+	first, at := s.timers.Next()
+	name := first
+	if s.partition {
+		name = w.shareTimers(s, first, at)
+	}
 	timer := s.timers.Take(name)
-	if movedOn := timer.NotBefore == 0 || s.timers.Len() == 0; movedOn {
+	if movedOn := name == first && timer.NotBefore == 0 || s.timers.Len() == 0; movedOn {
 		s.passing = nil
 	}
 	w.observeTimer(s, name, &timer)
@@ -45,9 +49,9 @@ func (w *shard) fireTimer(s *service) int64 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}
 	if s.partition {
-		key, _, erases := name.Instance()
-		t.erases = erases
-		forInstance(t, key+s.tickets.Owner(name.Ticket))
+		_, _, erases := name.Instance()
+		t.timer, t.erases = name, erases
+		forInstance(t, s.instanceOf(name))
 	}
 	e := w.run(t)
 	switch e.Verdict {

@@ -2,21 +2,25 @@ package instances
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/executor"
 )
 
 // An upgrade can't wait for a million migrations. So it only adds its own to the partition's list, and each instance runs those that it
 // has missed before its next message, in the same transaction. The present code must therefore have all of them.
 //
 // The upgrade itself runs them for one instance, so that a migration which is missing or broken refuses it, as for a plain service.
+// A class is then left with some partitions that list the migration and some that don't, and the mended code must bring it to only the
+// latter. So a partition lists each run once, whatever module brings it, and does so even if it has no instance yet.
 //
 // A partition that goes back to the module which its last migration has left takes that migration back, for those that have not run it.
-// That module can't have it, and their data is still in its form.
+// That module can't have it, and their data is still in its form. It counts again if it is given again, or if the going back is undone.
 
 // A Module is the hash of some code.
 type Module [sha256.Size]byte
@@ -24,63 +28,104 @@ type Module [sha256.Size]byte
 // MaxMigrations is how many a class may ever have.
 const MaxMigrations = 1024
 
-var migrationsKey = []byte{0}
+// MigrationsKey is that of a partition's list.
+var MigrationsKey = []byte{0}
 
-// A list has one record of a fixed size for each migration: the module that it has left, or zeros if it kept that, and its name with
-// the length before it. One that has been taken back has no name.
+// A list has one record of a fixed size for each migration.
 type list []byte
 
+// A listed is one of those records. It is all zeros if the migration was taken back, and another has followed it.
+type listed []byte
+
 const (
-	nameAt      = sha256.Size
+	leftAt      = 0                        // the module that it has left, or zeros if it kept that
+	backFromAt  = leftAt + sha256.Size     // the module from which the partition has gone back to that, or zeros
+	runAt       = backFromAt + sha256.Size // see grid.MigrationRun
+	nameAt      = runAt + 8                // with its length before it
 	recordBytes = nameAt + 1 + grid.MaxMethodBytes
 )
 
-func (l list) len() int { return len(l) / recordBytes }
+func (r listed) left() Module     { return Module(r[leftAt:]) }
+func (r listed) backFrom() Module { return Module(r[backFromAt:]) }
+func (r listed) takenBack() bool  { return r.backFrom() != Module{} }
+func (r listed) reinstate()       { clear(r[backFromAt:runAt]) }
+func (r listed) name() []byte     { return r[nameAt+1:][:min(r[nameAt], grid.MaxMethodBytes)] }
 
-func (l list) name(i int) []byte {
-	record := l[i*recordBytes:][:recordBytes]
-	return record[nameAt+1:][:min(record[nameAt], grid.MaxMethodBytes)]
+func (r listed) repeatedBy(run uint64) bool {
+	return len(r.name()) > 0 && grid.RepeatsMigration([]uint64{binary.BigEndian.Uint64(r[runAt:])}, run)
 }
 
-// lastLeft reports whether the last migration came with an upgrade from a module.
-func (l list) lastLeft(m Module) bool { return l.len() > 0 && Module(l[(l.len()-1)*recordBytes:]) == m }
+func (l list) len() int        { return len(l) / recordBytes }
+func (l list) at(i int) listed { return listed(l[i*recordBytes:][:recordBytes]) }
 
-func (s *Scope) list() list {
-	value, _ := s.Host.Get(migrationsKey)
-	return value
+// due counts those that every instance must have run. Only the last can have been taken back.
+func (l list) due() int {
+	if n := l.len(); n > 0 && l.at(n-1).takenBack() {
+		return n - 1
+	}
+	return l.len()
 }
 
-func (s *Scope) addMigration(from Module, name []byte) error {
-	l := slices.Clone(s.list())
+// Switched returns a partition's list as it is after a change of module. It keeps its length.
+func Switched(before []byte, from, to Module) []byte {
+	l := list(slices.Clone(before))
+	if l.len() == 0 || from == to {
+		return l
+	}
+	switch last := l.at(l.len() - 1); {
+	case last.backFrom() == to:
+		last.reinstate()
+	case last.left() == to && !last.takenBack():
+		copy(last[backFromAt:], from[:])
+	}
+	return l
+}
+
+// An Upgrade is a change of module with a migration. As a program, it only lists that.
+type Upgrade struct {
+	From, To Module
+	RunID    uint64 // see grid.MigrationRun
+	Repeated bool   // it has found the run listed already
+}
+
+// Run implements sandbox.Program, for a partition with no instances.
+func (u *Upgrade) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) {
+	return 0, u.list(h, m.Method, h.Put)
+}
+
+func (u *Upgrade) list(h sandbox.Host, name []byte, put func(key, value []byte) error) error {
+	before, _ := h.Get(MigrationsKey)
+	l := list(Switched(before, u.From, u.To))
+	for i := range l.len() {
+		if u.Repeated = l.at(i).repeatedBy(u.RunID); u.Repeated {
+			l.at(i).reinstate()
+			return put(MigrationsKey, l)
+		}
+	}
 	if l.len() >= MaxMigrations {
 		return fmt.Errorf("a class may have %d migrations", MaxMigrations)
 	}
-	if l.lastLeft(from) {
-		l[(l.len()-1)*recordBytes+nameAt] = 0
+	clear(l[l.due()*recordBytes:])
+	r := make(listed, recordBytes)
+	if u.From != u.To {
+		copy(r[leftAt:], u.From[:])
 	}
-	var record [recordBytes]byte
-	if from != s.Module {
-		copy(record[:], from[:])
-	}
-	record[nameAt] = byte(copy(record[nameAt+1:], name))
-	return s.write(migrationsKey, append(l, record[:]...))
+	binary.BigEndian.PutUint64(r[runAt:], u.RunID)
+	r[nameAt] = byte(copy(r[nameAt+1:], name))
+	return put(MigrationsKey, append(l, r...))
 }
 
 // migrate runs those that the instance has missed. They share one message's fuel.
 func (s *Scope) migrate(before *sandbox.Message, fuel int64) (used int64, err error) {
-	l := s.list()
-	if s.migrations = l.len(); s.head.Keys == 0 {
+	value, _ := s.Host.Get(MigrationsKey)
+	if s.migrations = list(value).due(); s.head.Keys == 0 {
 		s.head.migrated = s.migrations
 	}
-	due := s.migrations
-	if l.lastLeft(s.Module) {
-		due--
-	}
-	if s.head.migrated >= due {
+	if s.head.migrated >= s.migrations {
 		return 0, nil
 	}
-	for l = slices.Clone(l); s.head.migrated < due; {
-		name := l.name(s.head.migrated)
+	for l := list(slices.Clone(value)); s.head.migrated < s.migrations; {
+		name := l.at(s.head.migrated).name()
 		if s.head.migrated++; len(name) == 0 {
 			continue
 		}
@@ -94,6 +139,20 @@ func (s *Scope) migrate(before *sandbox.Message, fuel int64) (used int64, err er
 		}
 	}
 	return used, nil
+}
+
+// overtaken reports whether the migrations have ended the timer, timeout or outcome that has come for the instance.
+// Had they run at the upgrade, as a plain service's do, it would never have come.
+func (s *Scope) overtaken(m *sandbox.Message) bool {
+	switch {
+	case m.Kind == sandbox.KindCall:
+		return false
+	case s.Destroyed:
+		return true
+	case m.Kind == sandbox.KindTimeout:
+		return slices.ContainsFunc(s.Effects.Replies, func(r executor.Reply) bool { return r.Ticket == s.Timer.Ticket })
+	}
+	return m.Kind == sandbox.KindTimer && slices.ContainsFunc(s.Effects.Timers, func(t executor.Timer) bool { return t.Name == s.Timer })
 }
 
 // migrationError is no sandbox.Reject, which would end the timer or the outcome that has come for the instance.

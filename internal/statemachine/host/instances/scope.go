@@ -5,6 +5,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/timers"
 )
 
 // A Scope is a module as one instance runs it. It is the sandbox.Program of its partition's handler, and the sandbox.Host of the module.
@@ -17,7 +18,7 @@ type Scope struct {
 	Destroyed bool
 
 	head, saved Head
-	migrations  int  // that the partition has
+	migrations  int  // of the partition's that are due
 	ownWrite    bool // one of the Scope's is under way, for which the instance needs no room
 	runs        int  // of the module
 
@@ -26,11 +27,10 @@ type Scope struct {
 
 // A Run says what a Scope is to do.
 type Run struct {
-	Key    string
-	Code   sandbox.Program // or nil, only to erase
-	Module Module          // the hash of that
-	// Upgrade is set for a message of sandbox.KindMigration: the module that the partition is leaving.
-	Upgrade *Module
+	Key     string
+	Code    sandbox.Program   // or nil, only to erase
+	Upgrade *Upgrade          // for a message of sandbox.KindMigration
+	Timer   timers.Name       // for a timer or a timeout
 	Effects *executor.Effects // of the transaction, so far
 	Limits  *limits.Host
 }
@@ -87,11 +87,11 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (used int64
 
 func (s *Scope) handle(m *sandbox.Message, fuel int64) (used int64, err error) {
 	if s.Upgrade != nil {
-		if err := s.addMigration(*s.Upgrade, m.Method); err != nil {
+		if err := s.Upgrade.list(s.Host, m.Method, s.write); err != nil {
 			return 0, err
 		}
 	}
-	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil {
+	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil || s.overtaken(m) {
 		return used, err
 	}
 	more, err := s.runCode(m, fuel)

@@ -2,6 +2,7 @@ package timers
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/tidwall/btree"
 
@@ -61,6 +62,13 @@ func (s *schedule[K, V]) All(yield func(K, *V) bool) { s.table.All(yield) }
 // InOrder yields them for reading, the earliest first.
 func (s *schedule[K, V]) InOrder(yield func(K, *V) bool) {
 	s.sorted().Scan(func(next slot[K]) bool { return yield(next.name, s.Find(next.name)) })
+}
+
+// Until yields the names of those whose places are no later than a time, the earliest first.
+func (s *schedule[K, V]) Until(at grid.Time) iter.Seq[K] {
+	return func(yield func(K) bool) {
+		s.sorted().Scan(func(next slot[K]) bool { return next.at <= at && yield(next.name) })
+	}
 }
 
 // Next returns the earliest and its time, or grid.Never.

@@ -23,8 +23,8 @@ var mutants = []mutant{
 	}}},
 	{"skip-an-instances-migration", []edit{{
 		"internal/statemachine/host/instances/migrations.go",
-		`s.head.migrated >= due {`,
-		`s.head.migrated >= due || s.Upgrade == nil {`,
+		`s.head.migrated >= s.migrations {`,
+		`s.head.migrated >= s.migrations || s.Upgrade == nil {`,
 	}}},
 	{"one-session-for-all-instances", []edit{{
 		"internal/gateway/router/instances.go",
