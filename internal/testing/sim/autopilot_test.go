@@ -226,8 +226,12 @@ func TestTheAutopilotGivesNothingToAHotGroupThatHasJustRestarted(t *testing.T) {
 		s.restart(s.groups[1].members)
 		s.await(waitLimit, func() string { return unless(s.groups[1].leader() != nil, "no leader") })
 		s.expect(len(s.fly(2*time.Second)) > 0, "nothing has moved")
-		for _, m := range s.operator.accepted { // a later order may know that load
-			s.expect(m.Destination == 2 || m.Order > 1, "%s has gone to group %d", m.Address, m.Destination)
+		given := 0
+		for _, m := range s.operator.accepted { // a later order may know that load, and then finds room for two at the most
+			if m.Destination != 2 {
+				given++
+				s.expect(m.Order > 1 && given <= 2, "%s has gone to group %d in order %d", m.Address, m.Destination, m.Order)
+			}
 		}
 		stop0()
 		stop1()
