@@ -146,8 +146,9 @@ func upgradeClass(ctx context.Context, r *remote, class string, wanted *apiv1.Up
 	return r.print(last, func(w io.Writer) {
 		fmt.Fprintf(w, "The class %s now runs module %.6x, in %s\n", class, stored.Module, counted(len(partitions), "partition"))
 		if repeated {
-			fmt.Fprintf(w, "It had been given the migration %s already, so that will not run again. If you mean it to, add --again with a new label.\n", wanted.Migration)
-		} else if wanted.Migration != "" {
+			fmt.Fprintf(w, "It had been given the migration %s already, so that will not run again in an instance that has run it. If you mean it to, add --again with a new label.\n", wanted.Migration)
+		}
+		if wanted.Migration != "" {
 			fmt.Fprintf(w, "Each instance runs the migration %s before its next message, so keep that in all later code.\n", wanted.Migration)
 		}
 		if previous != nil {

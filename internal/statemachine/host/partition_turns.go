@@ -40,12 +40,12 @@ func (s *service) drawForStep() uint64 { return s.handled * 0x9e3779b97f4a7c15 >
 // order. But those of one may be behind for ever, so then some steps go to an instance that is drawn from those with a timer due.
 func (w *shard) shareTimers(s *service, first timers.Name, at grid.Time) timers.Name {
 	const (
-		period        = 8 // steps, of which one is drawn
+		drawPeriod    = 8 // steps, of which one is drawn
 		mostInstances = 64
 		mostTimers    = 8192 // that are looked at for that
 	)
 	behind, draw := at < s.calendar.Add(-w.limits.LongWait.Get()), s.drawForStep()
-	if !behind || draw%period != 0 || s.looksUp {
+	if !behind || draw%drawPeriod != 0 || s.looksUp {
 		return first
 	}
 	firsts, seen, looked := []timers.Name{first}, map[string]bool{s.instanceOf(first): true}, 0
@@ -60,7 +60,7 @@ func (w *shard) shareTimers(s *service, first timers.Name, at grid.Time) timers.
 		}
 	}
 	w.ledger.Charge(looked*budgets.ReviewWork, 0)
-	return firsts[draw/period%uint64(len(firsts))]
+	return firsts[draw/drawPeriod%uint64(len(firsts))]
 }
 
 // instanceOf returns the key of the instance that has one of a partition's timers or timeouts.
