@@ -135,11 +135,9 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	r.verifier.SetAwaited(awaited.Move)
 	a.stock()
 	a.report(nil, nil)
-	switch index := a.machine.Index(); {
+	switch {
 	case awaited.Move == 0:
 		return false
-	case awaited.Wrong && awaited.InLog:
-		a.tellControl(func() { r.recovery.restore(index+1, "it had applied a service's writes differently from the majority") })
 	case awaited.Wrong:
 		a.tellControl(func() { r.discardCopy(awaited.Space) })
 	default:

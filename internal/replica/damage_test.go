@@ -60,7 +60,10 @@ func TestDamageToAnErasedCopyCostsNoState(t *testing.T) {
 				r.store.Finish(c)
 			}
 			text := func(sp store.SpaceID) []byte { return fmt.Appendf(nil, "a value of space %d.", sp) }
-			r.store.StartCopy(arriving, 1)
+			in, err := r.store.Ingest(arriving)
+			must(err)
+			must(in.Add(store.Page{Index: 1}, 1))
+			in.Close()
 			for _, sp := range []store.SpaceID{owned, arriving} {
 				for n := range 3000 {
 					r.store.Set(sp, fmt.Append(nil, n), bytes.Repeat(text(sp), 8))

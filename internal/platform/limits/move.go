@@ -2,17 +2,18 @@ package limits
 
 // Move holds the limits of a move's two ends.
 type Move struct {
-	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy.
-	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
+	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy. Each pair counts for 64 bytes more.
+	// Beyond it, sending the service to each follower costs the destination's leader more than a copy's files do.
+	SmallBytes DiskBytes `default:"640KiB" draw:"1B.."`
 	// RoundsAboveBytes is the size above which a service is copied in rounds before its mirror starts. It is also
 	// the most that may be left to copy when the rounds end, as long as they shrink.
 	RoundsAboveBytes DiskBytes `default:"32MiB" draw:"1B.."`
 	// KeptChangesBytes is how much of its checkpoints' changes a source keeps for such a service, unless the
 	// service is larger than that.
 	KeptChangesBytes DiskBytes `default:"512MiB" draw:"1B.."`
-	// StartRecords is how many records one entry spends on starting mirrors, so that an order of hundreds of moves
-	// is spread over many entries.
-	StartRecords Count `default:"8192" draw:"1.."`
+	// StartBytes is the work that one entry spends on starting mirrors, in bytes read and sent, so that an order of hundreds
+	// of moves is spread over many entries.
+	StartBytes DiskBytes `default:"384KiB" draw:"1B.."`
 	// NoteRecordsTime is how long a mirror that can't send yet only notes which of its service's records change. It bounds those notes.
 	NoteRecordsTime Duration `default:"3s" draw:"1ms.."`
 	// BatchBytes is the size at which a batch of a mirror's writes is closed.
@@ -38,6 +39,8 @@ type Move struct {
 	// FreezeInterval is the longest time between entries while a move waits only for an answer from the registry
 	// and the destination.
 	FreezeInterval Duration `default:"20ms" draw:"1ms.."`
+	// HurryInterval is the least time between two entries that run no handlers because they carry a seal.
+	HurryInterval Duration `default:"25ms" draw:"5ms.."`
 	// ReportInterval is the time between a source's reports to the registry.
 	ReportInterval Duration `default:"250ms" draw:"5ms.."`
 	// MirrorBytes is the backlog at which a move is aborted, unless its service is larger than that.

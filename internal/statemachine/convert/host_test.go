@@ -101,6 +101,9 @@ func TestAHostOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 		got, rest := split(t, converted)
 		want := new(layout.Host)
 		check(t, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(s.Want, want))
+		for _, a := range want.Arrivals {
+			a.InLog = false // an earlier release's is a copy like any other
+		}
 		if !proto.Equal(got, want) {
 			t.Errorf("got  %v\nwant %v\nIf the converter is meant to set a new field, set that in want.", got, want)
 		}

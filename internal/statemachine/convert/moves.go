@@ -88,10 +88,12 @@ func readMirror(r *wire.Reader) *layout.Mirror {
 }
 
 func readArrival(r *wire.Reader) *layout.Arrival {
-	return &layout.Arrival{
+	a := &layout.Arrival{
 		Move: readMove(r), Source: uint32(r.Uint()), Bytes: int64(r.Uint()), BytesPerSecond: int64(r.Uint()), Load: math.Float64frombits(r.Fixed()),
 		Urgent: r.Bool(), Paused: r.Bool(), InRounds: r.Bool(), State: readState(r, destinationStates), InLog: r.Bool(), Through: r.Uint(),
 		RecordsFrom: r.Uint(), Service: uint32(r.Uint()), Sum: readSum(r), RecordBytes: int64(r.Uint()),
 		Copy: &layout.LocalCopy{Fetching: r.Bool(), Until: r.Uint(), Newest: r.Uint()},
 	}
+	a.InLog = false // it has the record and the tables of a copy, and its source still offers it, so it ends as one
+	return a
 }

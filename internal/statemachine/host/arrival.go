@@ -24,6 +24,8 @@ type destinationEnd struct {
 	heldCopies map[grid.MoveID]*heldCopies
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	finals     []*store.Duplicate     // see TakeFinals
+	sealedAt   uint64                 // the last entry that has brought a seal, since the host was loaded
+	hurriedAt  grid.Time              // see hurries
 }
 
 func newDestinationEnd(h *Host) destinationEnd {
@@ -49,9 +51,9 @@ type arrival struct {
 	inRounds       bool
 	urgent         bool
 	state          movestate.Destination
-	inLog          bool   // the service is so small that all of it comes as Changes
+	inLog          bool   // all of it comes as Changes, so there is no copy: see inlog.go
 	through        uint64 // the source's index up to which its writes have come
-	recordsFrom    uint64 // see control.Changes
+	recordsFrom    uint64 // see control.Changes; in the log, the index at which the mirror started
 	recordBytes    int    // that the service brings, once it is sealed
 
 	service *service // only its sum is the same on all replicas
@@ -163,24 +165,27 @@ func sumOf(seal *control.Seal) store.Sum {
 	return store.Sum{Digest: seal.GetDigest(), Bytes: seal.GetBytes(), Keys: seal.GetKeys()}
 }
 
+func deltaOf(m *control.Changes) store.Sum {
+	return store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}
+}
+
 func (e *destinationEnd) onMirror(from grid.GroupID, m *control.Mirror) {
 	a := e.arrivals[grid.MoveID(m.Move)]
 	if a == nil || a.source != from || a.state != movestate.AwaitingMirror {
 		return
 	}
-	a.service.sum, a.inLog, e.host.tasksChanged = sumOf(m.Start), m.NoCopy, true
+	a.inLog, e.host.tasksChanged = m.NoCopy && !a.inRounds, true
 	if start := m.Start.GetSourceIndex(); a.inLog {
 		a.state.Enter(movestate.Verifying)
-		a.copy = localCopy{state: copyUnverified, newest: start}
-		e.env.Store.StartCopy(a.service.space, start)
+		a.copy.state, a.recordsFrom = copyVerified, start
 	} else {
 		a.state.Enter(movestate.FinishingCopy)
-		a.through, a.copy.until = start, start
+		a.service.sum, a.through, a.copy.until = sumOf(m.Start), start, start
 	}
 }
 
 // onChanges takes a batch of the source's writes. Each batch says what it adds to the sum, so no old value is read.
-// The sum is therefore only a claim, until the replica has read its whole copy back.
+// The sum of a copy is therefore only a claim, until the replica has read its whole copy back.
 func (e *destinationEnd) onChanges(from grid.GroupID, m *control.Changes) {
 	a := e.arrivals[grid.MoveID(m.Move)]
 	if a == nil || a.source != from || a.state < movestate.Verifying || a.state >= movestate.Prepared {
@@ -190,12 +195,16 @@ func (e *destinationEnd) onChanges(from grid.GroupID, m *control.Changes) {
 		e.host.refuseForDisks(a)
 		return
 	}
-	a.service.sum, a.through = a.service.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
-	a.recordsFrom = max(a.recordsFrom, m.RecordsFrom)
-	if m.Seal != nil {
+	a.through, a.recordsFrom = m.Through, max(a.recordsFrom, m.RecordsFrom)
+	if a.inLog {
+		e.takeInLog(a, m)
+	} else {
+		a.service.sum = a.service.sum.Plus(deltaOf(m))
+	}
+	if m.Seal != nil && a.state.IsFollowing() {
 		e.seal(a, m.Seal, int(m.RecordBytes))
 	}
-	if len(m.Pairs) > 0 && a.state.IsFollowing() {
+	if len(m.Pairs) > 0 && a.state.IsFollowing() && !a.inLog {
 		e.takeBatch(a, m.Pairs)
 	}
 }
@@ -213,10 +222,21 @@ func (e *destinationEnd) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	}
 	e.env.Note("destination sealed")
 	a.state.Enter(movestate.Prepared)
-	a.recordBytes, e.host.tasksChanged = recordBytes, true
+	a.recordBytes, e.host.tasksChanged, e.sealedAt = recordBytes, true, e.env.Index
 	e.expectCopies(a)
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: e.env.Index}
 	e.host.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
+}
+
+// hurries reports whether this entry is to run no handlers, because a frozen service waits for its output. Their calls run in the
+// next, which follows at once. While seals keep coming, most entries run their handlers all the same.
+func (e *destinationEnd) hurries(observations *control.Observations) bool {
+	carriesSeal := e.sealedAt == e.env.Index || len(observations.GetFrozen()) > 0
+	if !carriesSeal || !e.limits.HurryInterval.Reached(e.env.Now.Sub(e.hurriedAt)) {
+		return false
+	}
+	e.hurriedAt = e.env.Now
+	return true
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.
@@ -229,8 +249,10 @@ func (e *destinationEnd) takeOver(move grid.MoveID) {
 		panic("host: an entry was applied without the copy that it needs")
 	}
 	e.env.Note("destination took over")
-	e.env.Store.Own(a.service.space)
-	e.finals = append(e.finals, a.final(e.env.Index))
+	if !a.inLog {
+		e.env.Store.Own(a.service.space)
+		e.finals = append(e.finals, a.final(e.env.Index))
+	}
 	delete(e.arrivals, move)
 	e.host.unpinModule(move)
 	e.settling[move], e.host.tasksChanged = e.env.Index, true

@@ -13,9 +13,9 @@ import (
 func TestAnArrivalThatIsRefusedBetweenTwoCheckpointsIsSaved(t *testing.T) {
 	g := newBench(t)
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{Move: 1, Service: uint32(far), Source: 1}}}).Encode())
-	g.stream(1,
-		(&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: 1, NoCopy: true, Start: &control.Seal{SourceIndex: 9}}}}).Encode(),
-		encodeChanges(&control.Changes{Move: 1, Pairs: store.AppendChange(nil, []byte("dk"), nil, true)}))
+	g.stream(1, (&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: 1, Start: &control.Seal{SourceIndex: 9}}}}).Encode())
+	g.host.advanceArrivals(&control.Observations{Copied: []uint64{1}})
+	g.stream(1, encodeChanges(&control.Changes{Move: 1, Pairs: store.AppendChange(nil, []byte("dk"), nil, true)}))
 	g.host.Save()
 	g.host.advanceArrivals(&control.Observations{Invalid: []uint64{1}})
 	g.restart()

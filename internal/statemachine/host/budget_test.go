@@ -46,7 +46,8 @@ func TestAnArrivalsModuleIsLoadedAndStaysSoUntilTheMoveEnds(t *testing.T) {
 	}
 	g.host.onModuleBudget(1)
 	g.host.onExpect(&control.Expect{Move: 7, Service: 11, Source: 1, Module: hash})
-	g.host.onMirror(1, &control.Mirror{Move: 7, NoCopy: true})
+	g.host.onMirror(1, &control.Mirror{Move: 7})
+	g.host.advanceArrivals(&control.Observations{Copied: []uint64{7}})
 	g.expect(fmt.Sprint(state(), " ", g.host.Tasks().Checks[0].NoModule), "false true true")
 	g.wait(time.Second)
 	g.finishLoading()

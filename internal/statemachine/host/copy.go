@@ -104,7 +104,7 @@ func (s *service) applyChanges(pairs []byte) {
 		} else {
 			st.Unset(s.space, key)
 		}
-		if len(key) > 0 && key[0] >= record.TagCallee {
+		if isResident(key) {
 			var sum store.Sum
 			if present {
 				sum = store.SumOf(key, value)
@@ -114,6 +114,9 @@ func (s *service) applyChanges(pairs []byte) {
 		return nil
 	})
 }
+
+// isResident reports whether a key is that of a record which its service keeps in memory.
+func isResident(key []byte) bool { return len(key) > 0 && key[0] >= record.TagCallee }
 
 // A Claim says that a copy, as the disk has it now and with some changes on top, adds up to a sum.
 type Claim struct {
@@ -169,8 +172,7 @@ func (e *destinationEnd) TakeFinals() (finals []*store.Duplicate) {
 type Awaited struct {
 	Move  grid.MoveID // 0 if the entry needs none
 	Space store.SpaceID
-	// Wrong says that the copy doesn't match its digest, and InLog that it came from the log alone.
-	Wrong, InLog bool
+	Wrong bool // it doesn't match its digest
 }
 
 // Awaits returns a copy without which the next entry must not be applied, because it commits that move.
@@ -188,7 +190,7 @@ func (e *destinationEnd) Awaits(entry machine.Opened) Awaited {
 	for m := range entry.Controls(grid.Registry) {
 		for _, row := range m.GetRows().GetRows() {
 			if a := e.arrivals[grid.MoveID(row.Move)]; lacks(a) {
-				return Awaited{a.move, a.service.space, a.copy.state == copyWrong, a.inLog}
+				return Awaited{a.move, a.service.space, a.copy.state == copyWrong}
 			}
 		}
 	}
@@ -222,6 +224,11 @@ func (c *localCopy) batchesToSave(h *Host) [][]byte {
 // loadCopy reads what save has written. Only the copy's own record can say that it is complete, or verified: it may
 // have been erased since, or come from another replica than the saved state did.
 func (e *destinationEnd) loadCopy(a *arrival, saved *layout.LocalCopy, batches [][]byte) {
+	if a.inLog {
+		a.copy.state = copyVerified
+		a.service.loadRecords()
+		return
+	}
 	fetching := saved.GetFetching()
 	a.copy = localCopy{until: saved.GetUntil(), newest: saved.GetNewest(), batches: batches}
 	for _, pairs := range a.copy.batches {

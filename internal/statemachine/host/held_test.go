@@ -110,7 +110,6 @@ func TestADestinationRunsTheCopiesOfAClosedServicesCalls(t *testing.T) {
 		(&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: 1, NoCopy: true, Start: &control.Seal{SourceIndex: 9}}}}).Encode(),
 		encodeChanges(&control.Changes{Move: 1, Seal: &control.Seal{}}),
 		(&control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: 1, Messages: [][]byte{attempt}}}}).Encode())
-	g.host.Verified(1, true)
 	g.rows(&control.Row{Service: 10, Module: module[:], Epoch: 2, Move: 1, Access: closedToAll})
 	g.expect(g.told(), "1 replied")
 }

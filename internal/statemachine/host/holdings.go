@@ -12,7 +12,7 @@ import (
 func (h *Host) AddVerifiedCopies(known map[grid.MoveID]store.SpaceID) (added bool) {
 	before := len(known)
 	for move, a := range h.arrivals {
-		if a.copy.state == copyVerified && known[move] == 0 {
+		if a.copy.state == copyVerified && !a.inLog && known[move] == 0 {
 			known[move] = a.service.space
 		}
 	}

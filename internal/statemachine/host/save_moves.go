@@ -14,7 +14,7 @@ import (
 
 // saveMoves adds both ends of all moves to a checkpoint's message. It returns the batches of each arrival's copy, which are not in that.
 func (h *Host) saveMoves(saved *layout.Host) (batches [][][]byte) {
-	saved.PumpedAt, saved.Overdrawn = int64(h.pumpedAt), h.overdrawn
+	saved.PumpedAt, saved.Overdrawn, saved.HurriedAt = int64(h.pumpedAt), h.overdrawn, int64(h.hurriedAt)
 	for _, move := range inOrder(h.departures) {
 		saved.Departures = append(saved.Departures, h.departures[move].save())
 	}
@@ -38,7 +38,7 @@ func (h *Host) saveMoves(saved *layout.Host) (batches [][][]byte) {
 
 // loadMoves undoes saveMoves. The reader has the batches.
 func (h *Host) loadMoves(saved *layout.Host, r *wire.Reader) {
-	h.pumpedAt, h.overdrawn = grid.Time(saved.PumpedAt), saved.Overdrawn
+	h.pumpedAt, h.overdrawn, h.hurriedAt = grid.Time(saved.PumpedAt), saved.Overdrawn, grid.Time(saved.HurriedAt)
 	for _, d := range saved.Departures {
 		h.loadDeparture(d, r)
 	}

@@ -207,7 +207,7 @@ func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) 
 	const unstable, released = 1, 2
 	g := newBench(t)
 	for _, move := range []grid.MoveID{unstable, released} {
-		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), freeAt: grid.Never}
+		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), offer: Offer{Mirrored: 1}, freeAt: grid.Never}
 	}
 	g.host.onRelease(&control.Release{Move: released})
 	g.grant(diskspace.KeptLog, 1<<20)

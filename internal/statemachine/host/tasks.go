@@ -29,6 +29,8 @@ type Tasks struct {
 	Checks []Check
 	// Frozen lists, in order, the moves of which the leader is to say when they may be sealed.
 	Frozen []*control.Frozen
+	// MayFreeze says that some service is mirrored, so the leader is to keep asking whether the registry answers.
+	MayFreeze bool
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -124,13 +126,18 @@ func (h *Host) Tasks() *Tasks {
 		if c.Moving = c.Moving || d.state != movestate.Staged; d.state.IsStaged() {
 			continue
 		}
-		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.state.IsFrozen() {
+		c.Reach = append(c.Reach, grid.Registry, d.destination)
+		c.MayFreeze = c.MayFreeze || d.mirror != nil && !d.state.IsFrozen()
+		if d.state == movestate.Frozen {
 			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move)})
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]
 		c.Moving = c.Moving || a.state != movestate.KeepingFresh
+		if a.inLog {
+			continue
+		}
 		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
 		if fetching && a.state != movestate.Refused && (a.state >= movestate.FinishingCopy || a.inRounds) {
 			c.Copies = append(c.Copies, Copy{

@@ -193,6 +193,7 @@ type Host struct {
 	HeldCopies    []*HeldCopies          `protobuf:"bytes,44,rep,name=held_copies,json=heldCopies,proto3" json:"held_copies,omitempty"`
 	Settling      map[uint64]uint64      `protobuf:"bytes,45,rep,name=settling,proto3" json:"settling,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                   // by move
 	OldCopies     map[uint64]*OldCopy    `protobuf:"bytes,46,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by move
+	HurriedAt     int64                  `protobuf:"varint,47,opt,name=hurried_at,json=hurriedAt,proto3" json:"hurried_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +373,13 @@ func (x *Host) GetOldCopies() map[uint64]*OldCopy {
 		return x.OldCopies
 	}
 	return nil
+}
+
+func (x *Host) GetHurriedAt() int64 {
+	if x != nil {
+		return x.HurriedAt
+	}
+	return 0
 }
 
 // Service is what few services have, of the state that stays with the group when a service moves.
@@ -1696,7 +1704,8 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\brevivals\x18\x05 \x01(\rR\brevivals\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12(\n" +
-	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\xfd\t\n" +
+	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\x9c\n" +
+	"\n" +
 	"\x04Host\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12/\n" +
 	"\x04disk\x18\x02 \x01(\v2\x1b.meridian.layout.DiskCreditR\x04disk\x12\x1c\n" +
@@ -1728,7 +1737,9 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"heldCopies\x12?\n" +
 	"\bsettling\x18- \x03(\v2#.meridian.layout.Host.SettlingEntryR\bsettling\x12C\n" +
 	"\n" +
-	"old_copies\x18. \x03(\v2$.meridian.layout.Host.OldCopiesEntryR\toldCopies\x1aU\n" +
+	"old_copies\x18. \x03(\v2$.meridian.layout.Host.OldCopiesEntryR\toldCopies\x12\x1d\n" +
+	"\n" +
+	"hurried_at\x18/ \x01(\x03R\thurriedAt\x1aU\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.ServiceR\x05value:\x028\x01\x1aW\n" +

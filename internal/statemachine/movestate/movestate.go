@@ -45,7 +45,7 @@ var sourceSteps = [...][]Source{
 	Following: {Verified, Abandoned},
 	Verified:  {Frozen, Abandoned},
 	Frozen:    {Sealed},
-	Sealed:    {Sealed}, // a new leader may send the seal again
+	Sealed:    nil,
 	Abandoned: nil,
 }
 

@@ -149,9 +149,9 @@ func (r *Registry) Advance(observations *control.Observations) grid.Time {
 	r.repeatLosses()
 	r.sendRows()
 	r.advancePending()
-	timed := r.moves.Advance()
+	wake, timed := r.moves.Advance()
 	r.dropUnusedModules()
-	wake := r.announceQuotas()
+	wake = min(wake, r.announceQuotas())
 	if r.noteOwing() || len(r.pending) > 0 || timed {
 		return min(wake, r.env.Now.Add(r.limits.TickEvery.Use()))
 	}

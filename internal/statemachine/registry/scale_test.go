@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,6 +51,10 @@ func (h *harness) runWaves(o *request.Order) (waves int) {
 		h.apply(begin)
 		h.apply(finish)
 		h.acknowledge()
+		if h.wake < h.now.Add(defaults.Registry.TickEvery.Get()) { // many moves are reviewed only after a pause
+			h.now = h.wake
+			h.apply(nil)
+		}
 	}
 }
 
@@ -403,4 +408,34 @@ func BenchmarkWith30000Services(b *testing.B) {
 			h.leader.restart(b)
 		}
 	})
+}
+
+func TestAmongThousandsOfMovesMostEntriesReviewNoneAndANewOrderDoesNotWait(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(8, 4000)
+	begins := func() (moves []*control.Begin) {
+		for _, m := range h.told {
+			if b := m.GetBegin(); b != nil {
+				moves = append(moves, b)
+			}
+		}
+		h.told = nil
+		return moves
+	}
+	must(0, h.do(orderOf(shape(2000, func(i uint32) (uint32, uint32) { return 8*(i/4) + 1 + i%4, 4 + i%4 })), nil))(t)
+	var failures machine.Inputs
+	for _, b := range begins() {
+		failures = h.slice(failures, (b.Service-1)%8, &control.Message{Kind: &control.Message_Failed{Failed: &control.Failed{Move: b.Move}}})
+	}
+	if h.apply(failures); len(begins()) > 0 || h.wake.Sub(h.now) > 4*time.Millisecond {
+		t.Fatalf("moves have begun before the pause was over, or it lasts %v", h.wake.Sub(h.now))
+	}
+	h.now = h.wake
+	if h.apply(nil); len(begins()) == 0 {
+		t.Fatal("no move has begun after the pause")
+	}
+	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 8, 0 })), nil))(t)
+	if len(begins()) != 1 {
+		t.Fatal("a new order has waited")
+	}
 }

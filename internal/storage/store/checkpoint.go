@@ -28,7 +28,6 @@ type Checkpoint struct {
 	state   [][]byte
 	drops   []SpaceID
 	owns    []SpaceID
-	started map[SpaceID]uint64
 	tracked []Tracked
 	parts   []frozenPart
 	piles   []Pile
@@ -53,13 +52,13 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, started: s.started, tracked: s.tracked}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, tracked: s.tracked}
 	for _, in := range s.parts {
 		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
 	}
 	s.running.rangeDrops = s.rangeDrops
-	s.drops, s.rangeDrops, s.owns, s.started = nil, nil, nil, nil
+	s.drops, s.rangeDrops, s.owns = nil, nil, nil
 	return s.running
 }
 
@@ -139,9 +138,6 @@ func (c *Checkpoint) write() error {
 	if err != nil {
 		return err
 	}
-	if err := s.listCopies(CategoryCheckpoint, slices.Sorted(maps.Keys(c.started))...); err != nil {
-		return err
-	}
 	// tableFor is told each data key, and the first key of each space. It gives a long stretch a table of its own.
 	var current stretch
 	spare := s.compactions.spareTables()
@@ -195,8 +191,7 @@ func (c *Checkpoint) write() error {
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
 func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
-	spaces := slices.AppendSeq(slices.Clone(c.owns), maps.Keys(c.started))
-	spaces = slices.AppendSeq(spaces, maps.Keys(c.rangeDrops))
+	spaces := slices.AppendSeq(slices.Clone(c.owns), maps.Keys(c.rangeDrops))
 	for _, in := range c.parts {
 		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
 	}
@@ -261,8 +256,6 @@ type sortItem struct {
 func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte) *table) {
 	if _, owned := slices.BinarySearch(c.owns, sp); owned {
 		t.delete(arrivalKey(sp))
-	} else if index, started := c.started[sp]; started {
-		t.set(arrivalKey(sp), encodeProgress(ImageID{}, Progress{Since: index, Newest: index, Done: true}))
 	}
 	c.writeRangeDrops(t, sp)
 	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp].head != 0 })

@@ -161,22 +161,12 @@ func (s *Store) firstKey(sp SpaceID) (key []byte, err error) {
 	return key, cmp.Or(s.fail(it.Close()), s.Err())
 }
 
-// StartCopy says, on the machine lane, that an empty space is a copy which the machine will fill by itself, with the
-// source's writes from an index on. If it is still a copy at the next checkpoint, that gives it the record of an ingest.
-func (s *Store) StartCopy(sp SpaceID, index uint64) {
-	if s.started == nil {
-		s.started = map[SpaceID]uint64{}
-	}
-	s.started[sp] = index
-}
-
 // Own says, on the machine lane, that a space is no longer a copy that can be fetched again. It takes no more
 // pages, and the next checkpoint deletes the record of its ingest.
 func (s *Store) Own(sp SpaceID) {
 	s.owns = append(s.owns, sp)
 	s.owned.add(sp)
 	s.warm.drop(sp) // one that was offered just too late to be adopted
-	delete(s.started, sp)
 }
 
 // Rewind forgets all that has been written since the last checkpoint, and supersedes every snapshot and ingest.

@@ -23,7 +23,6 @@ type machine struct {
 	drops        []SpaceID           // since the last cut
 	rangeDrops   map[SpaceID][]Range // since the last cut
 	owns         []SpaceID           // since the last cut
-	started      map[SpaceID]uint64  // since the last cut: see StartCopy
 	tracked      []Tracked
 	running      *Checkpoint
 }
@@ -156,7 +155,6 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 func (s *Store) Drop(sp SpaceID) {
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
-	delete(s.started, sp)
 	s.warm.drop(sp)
 	s.partOf(sp).cache.gaps.forget(sp)
 	delete(s.partOf(sp).cache.uncached, sp)

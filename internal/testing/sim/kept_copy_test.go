@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/simdisk"
@@ -148,7 +149,10 @@ func TestADestinationOutlivesAHolderThoughAMinorityIsFull(t *testing.T) {
 // A large call is committed with the takeover, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
 // once a further entry has made the takeover stable.
 func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
-	scenario(t, cramped(2, 3), func(s *simulation) {
+	shape := cramped(2, 3)
+	lower := shape.limits
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1); lower(l) } // only a copy is duplicated
+	scenario(t, shape, func(s *simulation) {
 		services, g := s.deployOn(0, 1, 1), s.groups[1]
 		mover, doomed, read := services[0], services[1], services[2]
 		_, thaw := s.freeze(mover, 1)

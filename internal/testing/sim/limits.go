@@ -62,6 +62,9 @@ func (d draw) String() string {
 	return strings.Join(changed, " ")
 }
 
+// smallBytes stands in for the default of Move.SmallBytes. The simulation's services are small, and with that few would have a bulk copy.
+const smallBytes = 48 << 10
+
 // newLimits returns the limits for one start of a replica or a gateway.
 func (s *simulation) newLimits() *limits.Set {
 	d := &s.setup.drawn
@@ -72,6 +75,8 @@ func (s *simulation) newLimits() *limits.Set {
 	}
 	l := s.coverage.NewSet(func(spec limits.Spec) int64 {
 		switch value, ok := d.values[spec.Name]; {
+		case !ok && spec.Name == "Move.SmallBytes":
+			return smallBytes
 		case !ok:
 			return spec.Default
 		case d.varied && !spec.Shared:

@@ -54,7 +54,7 @@ func Load(env *machine.Env, records record.Store, state *record.State, g Grid) *
 // If the order only asks to stage what is staged already, it gets no number.
 func (c *Coordinator) Launch(order *record.Order, wanted []*record.Move, asOf uint64) []*record.Move {
 	id, launched := c.state.LastOrder+1, slices.Clone(wanted)
-	order.FirstMove = c.state.LastMove + 1
+	order.FirstMove, c.state.ReviewedAt = c.state.LastMove+1, 0
 	for i, m := range wanted {
 		staged := c.StagedFor(m)
 		if staged == nil {
@@ -131,12 +131,22 @@ func (c *Coordinator) Release(m *record.Move) {
 	c.settled(m.View.Destination, &control.Settled{Move: m.View.Id, Everyone: true})
 }
 
-// Advance ends an entry. It reports whether any move needs the registry's clock to go on.
-func (c *Coordinator) Advance() (timed bool) {
+// Advance ends an entry. It returns when the moves need the next, and whether any needs the registry's clock to go on.
+//
+// A review takes time for each move, and frozen services wait for the registry's entries. So the more moves there are, the longer is
+// the pause between two reviews. An order that is new doesn't wait for that.
+func (c *Coordinator) Advance() (wake grid.Time, timed bool) {
+	pause := time.Duration(c.Len()/c.limits.ReviewedPerMs.Get()) * time.Millisecond
+	due := grid.Time(c.state.ReviewedAt).Add(pause)
+	if pause > 0 && c.env.Now < due {
+		c.limits.ReviewedPerMs.Use()
+		return due, true
+	}
+	c.state.ReviewedAt = int64(c.env.Now)
 	c.expire()
 	c.admit()
 	c.forgetOldMoves()
-	return c.any(c.timed)
+	return grid.Never, c.any(c.timed)
 }
 
 // Busy reports whether any move may change soon.

@@ -87,6 +87,16 @@ var mutants = []mutant{
 		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.state.IsFrozen() }",
 		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.state.IsFrozen() && (s.shard.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
 	}}},
+	{"believe-the-sum-of-a-batch-in-the-log", []edit{{
+		"internal/statemachine/host/inlog.go",
+		"	s.applySummed(m.Pairs)\n",
+		"	s.applySummed(m.Pairs)\n	s.sum = before.Plus(deltaOf(m))\n",
+	}}},
+	{"load-an-arrival-in-the-log-without-its-records", []edit{{
+		"internal/statemachine/host/copy.go",
+		"		a.copy.state = copyVerified\n		a.service.loadRecords()\n",
+		"		a.copy.state = copyVerified\n",
+	}}},
 	{"leave-client-records-behind", []edit{{
 		"internal/statemachine/host/arrival.go",
 		"	e.host.adopt(a.service)\n",

@@ -13,6 +13,7 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
+	"believe-the-sum-of-a-batch-in-the-log":  {"./internal/statemachine/host", "TestPairsThatDoNotAddUpEndAMoveThroughTheLog"},
 	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
 	"scan-beyond-an-instance":                {"./internal/statemachine/host", "TestAScanEndsWithItsInstance"},
 	"answer-another-instances-ticket":        {simPackage, "TestClassSeeds"},
