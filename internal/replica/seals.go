@@ -7,10 +7,11 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// A frozen service's seal lets its move be committed, and from then on the source can't thaw it by itself. So the leader logs the seal only on
-// fresh word from the registry. While a freeze is near it keeps asking for that, and usually the entry that freezes can seal too.
+// A frozen service's seal lets its move be committed, and from then on the source can't thaw it by itself. So the leader logs the seal only once
+// it has heard from the registry since the freeze. It was heard shortly before, but most of the time in which its fall would strand
+// the service lies between the two.
 //
-// Otherwise the leader asks as soon as it has run the entry that freezes, and needn't wait for that to be committed or verified. The seal is in
+// The leader asks as soon as it has run the entry that freezes, and needn't wait for that to be committed or verified. The seal is in
 // a later entry, whose results leave only when a majority has run both to the same hash. That covers every write that the mirror has sent.
 
 // seals belong to a leader.
@@ -22,20 +23,6 @@ type seals struct {
 type sealWait struct {
 	since  time.Duration // when the leader first saw the move frozen
 	logged bool
-}
-
-// registryAnswers reports whether the registry's leader has spoken just now, and asks in time for that to stay so.
-func (c *streamSender) registryAnswers() bool {
-	if !c.begun {
-		return false
-	}
-	k, now, fresh := c.link(grid.Registry), c.r.world.Elapsed(), &c.r.limits.HeardJustNow
-	unanswered := k.pingedAt > max(k.heardAt, 0) // then reachable asks again
-	if !unanswered && now-k.heardAt > fresh.Get()/2 {
-		k.notePing(now)
-		c.r.probe(grid.Registry, k.leader.Index)
-	}
-	return !fresh.Reached(now - k.heardAt)
 }
 
 // takeFrozen is given the frozen services after each entry.

@@ -166,9 +166,6 @@ type Replica struct {
 	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
 	// PeersPerTick is how many groups are polled or probed in one tick, if more are late.
 	PeersPerTick Count `default:"8" draw:"2.."`
-	// HeardJustNow is how long after the registry's last word a service may be sealed in the entry that freezes it. If the registry
-	// has fallen in that time, the service stays frozen until it is back.
-	HeardJustNow Duration `default:"20ms" draw:"1us.."`
 	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a
 	// round trip and the time to the next entry.
 	HeardLately Duration `default:"300ms" draw:"150ms..1s"`

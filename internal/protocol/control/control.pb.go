@@ -3424,8 +3424,6 @@ type Observations struct {
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
 	// Services that are frozen, and may be sealed.
 	Frozen []*Frozen `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`
-	// The registry has answered just now, so a service that is frozen in this entry may be sealed in it too.
-	RegistryAnswers bool `protobuf:"varint,72,opt,name=registry_answers,json=registryAnswers,proto3" json:"registry_answers,omitempty"`
 	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -3584,13 +3582,6 @@ func (x *Observations) GetFrozen() []*Frozen {
 		return x.Frozen
 	}
 	return nil
-}
-
-func (x *Observations) GetRegistryAnswers() bool {
-	if x != nil {
-		return x.RegistryAnswers
-	}
-	return false
 }
 
 func (x *Observations) GetApplied() uint64 {
@@ -8188,7 +8179,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xb2\b\n" +
+	"\x06STAGED\x10\xac\x02\"\x87\b\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8208,8 +8199,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"overloaded\x12+\n" +
 	"\x11round_trip_micros\x18\xae\x02 \x01(\rR\x0froundTripMicros\x12\x18\n" +
 	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
-	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12)\n" +
-	"\x10registry_answers\x18H \x01(\bR\x0fregistryAnswers\x12\x18\n" +
+	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -76,17 +75,6 @@ func TestASmallServiceIsNotFrozenBeforeItsDestinationHasLoadedItsModule(t *testi
 	g.finishLoading()
 	g.stream(1, batchOf(10, store.Sum{}))
 	g.expect(g.host.arrivals[1].state == movestate.AwaitingSeal, "true")
-}
-
-func TestTheEntryThatFreezesSealsOnlyIfTheRegistryHasJustAnswered(t *testing.T) {
-	for answers, want := range map[bool]movestate.Source{false: movestate.Frozen, true: movestate.Sealed} {
-		g := newBench(t)
-		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
-		g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, RegistryAnswers: answers}
-		g.ready(a, control.Ready_NEAR)
-		g.ready(a, control.Ready_VERIFIED)
-		g.expect(g.host.departures[1].state, fmt.Sprint(want))
-	}
 }
 
 func TestAnEntryWithASealRunsNoHandlersUnlessOneHasJustBeenSpared(t *testing.T) {

@@ -29,8 +29,6 @@ type Tasks struct {
 	Checks []Check
 	// Frozen lists, in order, the moves of which the leader is to say when they may be sealed.
 	Frozen []*control.Frozen
-	// MayFreeze says that some service is mirrored, so the leader is to keep asking whether the registry answers.
-	MayFreeze bool
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -127,7 +125,6 @@ func (h *Host) Tasks() *Tasks {
 			continue
 		}
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
-		c.MayFreeze = c.MayFreeze || d.mirror != nil && !d.state.IsFrozen()
 		if d.state == movestate.Frozen {
 			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move)})
 		}
