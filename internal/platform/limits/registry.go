@@ -81,7 +81,7 @@ type Registry struct {
 	// MaxSlowdown is by how much that is divided at most, and for a group that has yet to name its budget.
 	MaxSlowdown Count `default:"20" draw:"1..64"`
 	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when moves are ranked or slowed down.
-	MoveCostBytes DiskBytes `default:"256KiB" draw:"1B.."`
+	MoveCostBytes DiskBytes `default:"128KiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.
 	HaltingAfter Duration `default:"1s" draw:"1ms.."`
 	// StagedBytes is how much may be staged on one group.

@@ -235,7 +235,9 @@ func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
 	if err != nil {
 		return nil, err
 	}
+	turns := c.store.newTurns()
 	for _, sp := range c.drops {
+		turns.yield()
 		r := spaceRange(sp)
 		if it.SetBounds(r.Start, r.End); it.First() {
 			dropped = append(dropped, sp)

@@ -40,7 +40,9 @@ func (l *leftovers) take() (sp SpaceID, ok bool) {
 
 // reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
 func (s *Store) reclaim(spaces []SpaceID) error {
+	turns := s.newTurns()
 	for _, sp := range spaces {
+		turns.yield() // a drain drops thousands
 		size, err := s.exciseFrom(exciseBytes, spaceRange(sp))
 		if err != nil {
 			return err

@@ -12,7 +12,14 @@ type turns struct {
 func (s *Store) newTurns() turns { return turns{give: s.giveTurn} }
 
 func (t *turns) count() {
-	if t.keys++; t.keys%keysPerTurn == 0 && t.give != nil {
+	if t.keys++; t.keys%keysPerTurn == 0 {
+		t.yield()
+	}
+}
+
+// yield is for a step that is worth a turn by itself.
+func (t *turns) yield() {
+	if t.give != nil {
 		t.give()
 	}
 }

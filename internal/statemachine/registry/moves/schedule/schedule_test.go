@@ -22,6 +22,7 @@ func decide(l *limits.Registry, jobs []Job) (hold, start []int) {
 func TestRules(t *testing.T) {
 	l := &limits.Default().Registry
 	l.RoomMoves.Set(4)
+	l.MoveCostBytes.Set(256 << 10)
 	job := func(state State, to uint32, bytes int64, load float64) Job {
 		return Job{State: state, Destination: to, Bytes: bytes, Load: load}
 	}
