@@ -172,7 +172,8 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	// space that was never allocated.
 	for chunk := range slices.Chunk(p, t.buffer.Size()) {
 		write := t.buffer.Write
-		if t.buffer.Buffered() == 0 && len(chunk) == t.buffer.Size() {
+		// Only a copy skips the buffer. On a full ext4, writes from a caller's untouched memory sometimes lose the space that a checkpoint has allocated.
+		if t.category == store.CategoryIngest && t.buffer.Buffered() == 0 && len(chunk) == t.buffer.Size() {
 			write = t.out.Write
 		}
 		written, err := write(chunk)
@@ -216,18 +217,28 @@ type trickle struct {
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
+	if t.written == t.started {
+		if err := t.awaitRoom(); err != nil {
+			return 0, err
+		}
+	}
 	n, err = t.file.Write(p)
 	if t.written += int64(n); err != nil || t.written-t.started < t.piece {
 		return n, err
 	}
+	from := t.started
+	t.started = t.written
+	return n, startWriteBack(t.file, from, t.written)
+}
+
+// awaitRoom comes before a piece is written.
+func (t *trickle) awaitRoom() error {
 	began := time.Now()
 	if err := awaitWriteBack(t.file, t.started+t.piece-t.inFlight); err != nil {
-		return n, err
+		return err
 	}
 	if waited := time.Since(began); waited > uncongestedWait {
 		time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
 	}
-	from := t.started
-	t.started = t.written
-	return n, startWriteBack(t.file, from, t.written)
+	return nil
 }
