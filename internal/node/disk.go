@@ -104,6 +104,7 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 	t.BlockCacheBytes = cmp.Or(given.BlockCacheBytes, t.BlockCacheBytes)
 	t.CheckpointBytes = cmp.Or(given.CheckpointBytes, t.CheckpointBytes)
 	t.KeepLogBytes = cmp.Or(given.KeepLogBytes, t.KeepLogBytes)
+	t.HistoryBytes = t.KeepLogBytes
 	t.CopyBytesPerSecond = cmp.Or(given.CopyBytesPerSecond, t.CopyBytesPerSecond)
 	return replica.Config{
 		Self: config.ID(), Replicas: config.Grid.Replicas, OldDisks: config.Grid.OldDisks,

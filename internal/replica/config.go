@@ -144,7 +144,7 @@ func DefaultTuning() Tuning {
 		CheckpointBytes: 24 << 20,
 		CheckpointAge:   20 * time.Second,
 		KeepLogBytes:    256 << 20,
-		HistoryBytes:    0,
+		HistoryBytes:    256 << 20,
 		SpreadAbove:     400 * time.Microsecond,
 		PageBytes:       256 << 10,
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 	"meridian/internal/replica/catchup"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -36,10 +37,14 @@ type savedAt struct {
 func newDeltas(r *Replica) *deltas {
 	l := &r.cfg.Limits.CatchUp
 	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}}
-	d.sender = &catchup.Sender{Store: r.store, World: r.world, Lane: r.server.Lane, Limits: l, NeedCheckpoint: r.applier.needCheckpoint, Audits: r.cfg.AuditsDeltas}
+	d.sender = &catchup.Sender{
+		Store: r.store, World: r.world, Lane: chargedLane{r.server.Lane, r, budget.CatchUp}, Limits: l,
+		NeedCheckpoint: r.applier.needCheckpoint, Audits: r.cfg.AuditsDeltas,
+	}
 	d.receiver = &catchup.Receiver{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, Store: r.store, World: r.world, Lane: r.pull, Limits: l, PageBytes: r.cfg.PageBytes,
 		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event,
+		Installed: func(index uint64) { r.control.Do(func() { d.onInstalled(index) }) },
 	}
 	return d
 }
@@ -51,6 +56,7 @@ func (d *deltas) tick() {
 	}
 	if d.taking {
 		d.taking = false
+		r.node.ExpectState(false) // if something else has ended the fetch
 		d.gauge.Ended(now, d.takenAt, d.installed)
 	}
 	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
@@ -95,22 +101,29 @@ func (d *deltas) onOffer(offer catchup.Offer) {
 	r.cfg.Event("delta begun")
 	backlog, began := d.backlog, r.world.Elapsed()
 	d.taking, d.takenAt, d.installed = true, began, false
+	r.node.ExpectState(true)
 	r.recovery.reopenState("state opened after a delta", func(done func()) {
 		d.receiver.Fetch(offer, backlog, func(result catchup.Result) {
 			d.report(result, r.world.Elapsed()-began)
-			r.control.Do(func() { d.installed = result.Err == nil })
+			r.control.Do(func() { r.node.ExpectState(false) })
 			done()
 		})
 	})
 	r.settle()
 }
 
+func (d *deltas) onInstalled(index uint64) {
+	d.r.cfg.Event("delta installed")
+	d.installed = true
+	d.r.node.SetSavedState(index)
+	d.r.node.ExpectState(false)
+}
+
 // report may be called from any lane.
 func (d *deltas) report(result catchup.Result, took time.Duration) {
-	log := d.r.cfg.Log.With("peer", result.Peer, "mib", result.Bytes>>20, "ms", took.Milliseconds())
+	log := d.r.cfg.Log.With("peer", result.Peer, "rounds", result.Rounds, "whole", result.Whole, "mib", result.Bytes>>20, "ms", took.Milliseconds())
 	switch err := result.Err; {
 	case err == nil:
-		d.r.cfg.Event("delta installed")
 		log.Info("installed a peer's changes")
 	case errors.Is(err, store.ErrWrongState):
 		d.r.cfg.Event("wrong state refused")

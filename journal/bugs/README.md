@@ -681,7 +681,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
 - [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.
 - [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
-- [S2000](S2000-a-busy-groups-follower-stays-behind.md): a busy group's follower stays behind, and a lost leader then costs the whole lag (open).
+- [S2000](S2000-a-busy-groups-follower-stays-behind.md): a busy group's follower stays behind, and a lost leader then costs the whole lag.
 - [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.
 - [S1204](S1204-a-node-refuses-what-a-wipe-has-left.md): a node refused what a wipe had left.
 - [S1570](S1570-many-small-writers-outrun-a-slow-disk.md): hundreds of small writers outrun a slow disk.

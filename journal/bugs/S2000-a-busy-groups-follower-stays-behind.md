@@ -1,6 +1,7 @@
 # S2000: a busy group's follower stays behind, and a lost leader then costs the whole lag
 
-**Open.** No answer is wrong, and nothing is lost. It breaks D44: a lost leader costs its callers under 1 s.
+**Fixed** by [catching up by a delta](../catching-up-by-a-delta.md). No answer was wrong, and nothing was lost. It broke D44: a lost leader costs its callers under 1 s.
+A follower may still be 2 s behind before it first catches up so. The rest of this page is from before the fix.
 
 **Found by** a model that tested the core, and had written none of the code.
 
@@ -51,5 +52,5 @@ The group was then 79% and 61% busy. They were not kept, because:
 **What a fix needs.** Rests are the better start. They should go by the time that the follower's replay would take, apply only while the group could not lose its leader without that follower, and end if it gains nothing.
 To keep D44 throughout, the group must go at that follower's pace, so the fix also has to say how much of its capacity one slow machine may cost.
 
-**The tests.** `sim`: `TestLosingABusyLeaderCostsUnderASecondThoughAFollowerIsSlower` and `TestLosingABusyLeaderCostsUnderASecondLongAfterAFollowersRestart` are expected to fail.
+**The tests.** `sim`: `TestLosingABusyLeaderCostsUnderASecondThoughAFollowerIsSlower` and `TestLosingABusyLeaderCostsUnderASecondLongAfterAFollowersRestart` failed, and now pass.
 `TestAFollowerKeepsUpWithAGroupThatHasTimeToSpare` is their control.

@@ -11,7 +11,8 @@ type CatchUp struct {
 	// Patience is how long either end waits for the other to get on. It must allow for a checkpoint, or nobody ever catches up so.
 	Patience Duration `default:"3s" draw:"200ms.."`
 	// Memory is how long a replica keeps the tables of its checkpoints, and remembers that it had fallen behind.
-	Memory Duration `default:"1m" draw:"1s.."`
+	// Those may hold a service that has left, so with the age of a checkpoint it must be under the minute in which that is freed.
+	Memory Duration `default:"35s" draw:"1s.."`
 	// Pages is how many are asked for at a time.
 	Pages Count `default:"16" draw:"1.."`
 	// WholeRate is how many bytes of state are worth fetching in place of a second's entries, if no peer knows what has changed.

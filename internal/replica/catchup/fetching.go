@@ -16,23 +16,35 @@ var (
 	errSlow    = errors.New("the log could have been replayed by now")
 )
 
-// A Result is how a catch-up has ended. Unless Err is nil, the disk has its old checkpoint.
+// A Result is how a catch-up has ended.
 type Result struct {
-	Peer  uint16
-	Bytes int64
-	Err   error
+	Peer   uint16
+	Bytes  int64
+	Whole  bool  // some services that had only changed were sent whole
+	Rounds int   // that were installed. With none, the disk has its old checkpoint
+	Err    error // of the last that was tried
 }
 
-// fetching is the taking of one offer.
+// The group goes on during a round, and a follower that has little time to spare makes up for that only slowly. So a round that has
+// taken more than a part of the allowed lag is followed by another, which is far shorter.
+const (
+	roundPart = 4
+	maxRounds = 3
+)
+
+// fetching is the taking of one peer's offers, while the machine is stopped.
 type fetching struct {
 	*Receiver
-	offer    Offer
-	plan     store.Plan
-	install  *store.Install
+	result   Result
 	deadline time.Duration
 	done     func(Result)
 
-	bytes    int64
+	offer     Offer
+	offeredAt time.Duration
+	plan      store.Plan
+	install   *store.Install
+	renewing  bool // that has landed, and the peer has been asked for a later checkpoint
+
 	number   uint64 // of the last fetch
 	earliest uint64 // the first fetch of this install
 	sentAt   time.Duration
@@ -42,24 +54,29 @@ type fetching struct {
 // Fetch answers an offer, and calls done when the store is ready for a machine again. That must have stopped, and nothing else may be
 // writing to the store. It gives up after about as long as the backlog would have taken.
 func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) {
-	now := r.World.Elapsed()
-	f := &fetching{Receiver: r, offer: offer, deadline: now + r.Limits.Patience.Get() + worthwhile*backlog, done: done}
-	r.stage, r.fetching, r.heardAt = taking, f, now
-	history, err := r.Store.History()
+	f := &fetching{Receiver: r, deadline: r.World.Elapsed() + r.Limits.Patience.Get() + worthwhile*backlog, done: done}
+	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
+	f.take(offer, r.heardAt, r.Store.Install)
+	f.watch()
+}
+
+func (f *fetching) take(offer Offer, offeredAt time.Duration, begin func(store.Plan) (*store.Install, error)) {
+	history, err := f.Store.History()
 	if err != nil {
 		f.finish(err)
 		return
 	}
-	f.plan = store.Plan{Since: commonStart(offer.history, history[0], history[len(history)-1]), Spared: offer.spared, SmallBytes: r.PageBytes}
+	f.offer, f.offeredAt, f.heardAt, f.renewing = offer, offeredAt, f.World.Elapsed(), false
+	f.plan = store.Plan{Since: commonStart(offer.history, history[0], history[len(history)-1]), Spared: offer.spared, SmallBytes: f.PageBytes}
 	if f.plan.Since == 0 {
-		r.Event("delta without a history")
+		f.Event("delta without a history")
+		f.result.Whole = true
 	}
-	f.start()
-	f.watch()
+	f.start(begin)
 }
 
-func (f *fetching) start() {
-	install, err := f.Store.Install(f.plan)
+func (f *fetching) start(begin func(store.Plan) (*store.Install, error)) {
+	install, err := begin(f.plan)
 	if err != nil {
 		f.finish(err)
 		return
@@ -77,7 +94,7 @@ func (f *fetching) fetchMore() {
 }
 
 func (f *fetching) watch() {
-	f.Lane.After(f.Limits.Silence.Get()/2, func() {
+	f.Lane.After(f.Limits.Silence.Get()/roundPart, func() {
 		switch now := f.World.Elapsed(); {
 		case f.fetching != f:
 			return
@@ -85,6 +102,10 @@ func (f *fetching) watch() {
 			f.finish(errSilent)
 		case now >= f.deadline:
 			f.finish(errSlow)
+		case f.renewing && now-f.heardAt > f.heardAt-f.offeredAt: // as long as the round has taken
+			f.finish(nil)
+		case f.renewing:
+			f.send(grid.Urgent, frame(kindAsk, f.nonce, f.ask.encode()))
 		case now-max(f.heardAt, f.sentAt) >= f.wait:
 			f.wait *= 2 // the link may only be slow
 			f.fetchMore()
@@ -94,16 +115,28 @@ func (f *fetching) watch() {
 }
 
 func (f *fetching) receive(m Message) {
-	if m.kind == kindRefusal {
+	switch {
+	case m.kind == kindRefusal && f.renewing:
+		f.finish(nil)
+	case m.kind == kindRefusal:
 		f.finish(errRefused)
-		return
+	case m.kind == kindOffer && f.renewing:
+		if offer, valid := decodeOffer(m.body); valid && f.keepsCopies(offer) {
+			f.take(offer, f.World.Elapsed(), f.install.Again)
+		} else {
+			f.finish(nil)
+		}
+	case m.kind == kindPage && !f.renewing:
+		p, valid := decodePage(m.body)
+		if next, _ := f.install.Next(); valid && p.fetch >= f.earliest && bytes.Equal(p.from, next) {
+			f.add(p)
+		}
 	}
-	p, valid := decodePage(m.body)
-	if next, _ := f.install.Next(); m.kind != kindPage || !valid || p.fetch < f.earliest || !bytes.Equal(p.from, next) {
-		return
-	}
+}
+
+func (f *fetching) add(p page) {
 	err := f.install.Add(p.Page)
-	f.bytes, f.heardAt = f.bytes+int64(len(p.Pairs)), f.World.Elapsed()
+	f.result.Bytes, f.heardAt = f.result.Bytes+int64(len(p.Pairs)), f.World.Elapsed()
 	f.Cached()
 	switch _, complete := f.install.Next(); {
 	case err != nil:
@@ -114,36 +147,53 @@ func (f *fetching) receive(m Message) {
 		}
 	case len(f.install.Wrong()) > 0:
 		f.Event("delta didn't add up")
-		f.plan.Whole = append(f.plan.Whole, f.install.Wrong()...)
+		f.plan.Whole, f.result.Whole = append(f.plan.Whole, f.install.Wrong()...), true
 		f.install.Close()
-		f.start()
+		f.start(f.Store.Install)
 	default:
-		f.finish(f.land())
+		f.land()
 	}
 }
 
-func (f *fetching) land() error {
-	if err := f.install.Land(); err != nil || f.offer.audit == 0 {
-		return err
+func (f *fetching) land() {
+	if err := f.install.Land(); err != nil {
+		f.finish(err)
+		return
+	}
+	f.install.Close()
+	f.checkAudit()
+	f.Installed(f.offer.Index)
+	f.result.Rounds, f.heardAt = f.result.Rounds+1, f.World.Elapsed()
+	if f.result.Rounds >= maxRounds || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
+		f.finish(nil)
+		return
+	}
+	f.Event("delta followed by another")
+	f.renewing, f.nonce, f.ask = true, f.World.Random(), Ask{AtLeast: f.offer.Index + 1, oldest: f.offer.Index, saved: f.offer.Index}
+	f.send(grid.Urgent, frame(kindAsk, f.nonce, f.ask.encode()))
+}
+
+func (f *fetching) checkAudit() {
+	if f.offer.audit == 0 {
+		return
 	}
 	snapshot, err := f.Store.Pin()
 	if err != nil {
-		return err
+		return
 	}
 	defer snapshot.Close()
 	if got := audit(snapshot, f.offer.spared); got != 0 && got != f.offer.audit {
 		panic(fmt.Sprintf("catchup: %v has installed another state at index %d than %v has offered", f.Self, f.offer.Index, f.node()))
 	}
-	return nil
 }
 
 func (f *fetching) finish(err error) {
-	result := Result{f.node().Index, f.bytes, err}
 	f.end()
 	if f.close(); err != nil {
 		f.peer++
 	}
-	f.done(result)
+	f.result.Err = err
+	f.done(f.result)
 }
 
 func (f *fetching) close() {

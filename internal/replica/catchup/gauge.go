@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	// A follower that has just caught up is likely to be slower than its group. If the leader is lost, calls may wait for all of
-	// its lag, so it is then allowed only a part of the usual.
+	// A follower that has caught up lately, and is not gaining, is slower than its group or has no time to spare. If the leader is lost,
+	// calls may wait for all of its lag. So it is allowed only a part of the usual.
 	chronicPart = 8
-	// A catch-up leaves a lag about as long as it took. So it is worth repeating only for a multiple of that, and after as long a rest.
+	// It gains if it has made up this part of its distance within half of the usual lag.
+	gainPart = 8
+	// A catch-up leaves a lag up to as long as it took. So it is worth repeating only for a multiple of that, and after as long a rest.
 	worthwhile = 2
 )
 
@@ -22,8 +24,12 @@ type Gauge struct {
 	applied    uint64
 	perEntry   time.Duration // in the last window, or 0 if it has run none
 
-	endedAt   time.Duration // the last catch-up, or 0
-	took      time.Duration // the last that worked
+	gainedAt time.Duration
+	farthest uint64 // that it has been behind since
+	chronic  bool   // when it last asked
+
+	endedAt   time.Duration // the last catch-up, if that worked, or 0
+	took      time.Duration // that one, if it made up for a chronic lag. Otherwise the next will be shorter
 	failures  int           // in a row
 	restUntil time.Duration
 }
@@ -33,34 +39,44 @@ type Gauge struct {
 //
 // A follower that applies nothing doesn't ask: it is waiting for a copy, a module or its disk, and a new state would wait too.
 func (g *Gauge) Follow(now time.Duration, applied, commit uint64) (backlog, lag time.Duration) {
+	g.measure(now, applied, commit)
+	behind, lag := commit-min(applied, commit), g.Limits.Lag.Get()
+	backlog = time.Duration(behind) * g.perEntry
+	if g.farthest = max(g.farthest, behind); behind < g.farthest-g.farthest/gainPart || backlog < lag/chronicPart/worthwhile {
+		g.gainedAt, g.farthest = now, behind
+	}
+	chronic := g.endedAt != 0 && !g.Limits.Memory.Reached(now-g.endedAt) && now-g.gainedAt >= lag/2
+	if chronic {
+		lag = max(lag/chronicPart, worthwhile*g.took)
+	}
+	// A group that has time to spare is replayed in less than the lag. The peer checks that itself.
+	if now < g.restUntil || backlog == 0 || backlog < lag/worthwhile {
+		return backlog, 0
+	}
+	g.Limits.Lag.Use()
+	g.chronic = chronic
+	return backlog, max(1, lag)
+}
+
+func (g *Gauge) measure(now time.Duration, applied, commit uint64) {
 	switch passed := now - g.measuredAt; {
 	case applied >= commit || applied < g.applied || g.applied == 0:
 		g.measuredAt, g.applied, g.perEntry = now, applied, 0
-		return 0, 0
 	case !g.Limits.Window.Reached(passed):
 	case applied == g.applied:
 		g.measuredAt, g.perEntry = now, 0
 	default:
 		g.measuredAt, g.applied, g.perEntry = now, applied, passed/time.Duration(applied-g.applied)
 	}
-	backlog, lag = time.Duration(commit-applied)*g.perEntry, g.Limits.Lag.Get()
-	if g.took != 0 && !g.Limits.Memory.Reached(now-g.endedAt) {
-		lag = max(lag/chronicPart, worthwhile*g.took)
-	}
-	// A group that has time to spare is replayed in less than the lag. The peer checks that itself.
-	if now < g.restUntil || backlog < lag/worthwhile {
-		return backlog, 0
-	}
-	g.Limits.Lag.Use()
-	return backlog, lag
 }
 
 // Ended says that the machine runs again after a catch-up that began at some time.
 func (g *Gauge) Ended(now, began time.Duration, installed bool) {
-	g.applied, g.endedAt = 0, now
+	g.applied, g.endedAt, g.took, g.restUntil = 0, 0, 0, now+worthwhile*(now-began)
 	if installed {
-		g.took, g.failures = max(1, now-began), 0
-		g.restUntil = now + worthwhile*g.took
+		if g.endedAt, g.failures = now, 0; g.chronic {
+			g.took = now - began
+		}
 		return
 	}
 	// Each failure costs a replay from the checkpoint.
@@ -68,5 +84,5 @@ func (g *Gauge) Ended(now, began time.Duration, installed bool) {
 	for range g.failures {
 		rest = min(2*rest, g.Limits.Memory.Get())
 	}
-	g.took, g.failures, g.restUntil = 0, g.failures+1, now+max(rest, worthwhile*(now-began))
+	g.failures, g.restUntil = g.failures+1, max(g.restUntil, now+rest)
 }

@@ -20,6 +20,8 @@ type Receiver struct {
 	PageBytes int
 	// Offered must be answered with Fetch or Decline.
 	Offered func(Offer)
+	// Installed is told the index of each checkpoint that has reached the disk.
+	Installed func(index uint64)
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
@@ -118,15 +120,23 @@ func (r *Receiver) Receive(from grid.NodeID, m Message) {
 }
 
 func (r *Receiver) consider(offer Offer) {
+	if !r.keepsCopies(offer) {
+		r.turn()
+		return
+	}
+	r.stage, r.refusals, r.heardAt = offered, 0, r.World.Elapsed()
+	r.Offered(offer)
+}
+
+// keepsCopies is false of a state that lacks a copy which we have. A move may have been committed on our word that we do.
+func (r *Receiver) keepsCopies(offer Offer) bool {
 	for _, space := range offer.lacking {
 		if own, err := r.Store.Arrived(space); err != nil || own.Done {
 			r.Event("delta declined for the sake of a copy")
-			r.turn()
-			return
+			return false
 		}
 	}
-	r.stage, r.refusals = offered, 0
-	r.Offered(offer)
+	return true
 }
 
 // Decline answers an offer.

@@ -152,6 +152,7 @@ func (s *Sender) sendPage(c *session, f fetch) {
 	if s.session != c || c.fetch != f.number {
 		return
 	}
+	world.Hurry(s.World) // its group has no slack until the peer is level
 	read, err := c.read(f)
 	if err != nil {
 		s.Refuse(c.peer, Message{nonce: c.nonce})

@@ -19,6 +19,7 @@ type envelope struct {
 	beat     uint64      // from a leader: its term, if the envelope only says that it is there
 	awaited  uint64      // to a leader: see AwaitCommit
 	state    uint64      // to a leader: see skip.go
+	expects  bool        // likewise
 	hashes   []StateHash // to a leader
 	message  *pb.Message
 }
@@ -34,7 +35,7 @@ func (e *envelope) parts() (head, rest []byte) {
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.age), e.steady), e.vouched)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	b = wire.Uint(wire.Bool(b, e.promised), e.beat)
-	b = wire.Uint(wire.Uint(wire.Uint(b, e.awaited), e.state), len(e.hashes))
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, e.awaited), e.state), e.expects), len(e.hashes))
 	for _, h := range e.hashes {
 		b = wire.Uint(wire.Fixed(wire.Uint(b, h.Index), h.Hash), h.Term)
 	}
@@ -71,7 +72,7 @@ func decodeEnvelope(content []byte) (envelope, error) {
 	e := envelope{
 		lifeStatus: lifeStatus{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), age: logAge(r.Uint()), steady: r.Bool(), vouched: r.Bool()},
 		toLife:     r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
-		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(),
+		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(), expects: r.Bool(),
 	}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
 		e.hashes = append(e.hashes, StateHash{r.Uint(), r.Fixed(), r.Uint()})

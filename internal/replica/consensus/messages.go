@@ -51,7 +51,8 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 			p.toldCommit = m.GetCommit()
 		}
 	} else if n.lead == voterID(to) {
-		e.awaited, e.state, e.hashes, n.hashes = n.awaited, n.stateBeyondLog(), n.hashes, n.hashes[:0]
+		e.awaited, e.hashes, n.hashes = n.awaited, n.hashes, n.hashes[:0]
+		e.state, e.expects = n.stateBeyondLog(), n.state.expected
 	}
 	return e
 }
@@ -106,6 +107,7 @@ func (n *Node) take(from int, e *envelope) {
 	n.LearnStable(e.stable)
 	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, e)
+	n.skip(from, e)
 	m, p := e.message, &n.peers[from]
 	if e.beat != 0 || fromLeader(m.GetType()) {
 		n.vote.punctuality.noteWord(n.World.Elapsed(), max(e.beat, m.GetTerm()), e.promised, n.Limits)
@@ -143,7 +145,6 @@ func (n *Node) take(from int, e *envelope) {
 			n.step(m)
 		}
 		n.admit()
-		n.skip(from, e.state)
 	default:
 		if m.GetTerm() >= n.term {
 			n.heardLeader(from, m.GetTerm(), e.promised)

@@ -120,7 +120,7 @@ func isTable(name string) bool {
 }
 
 func (d *disk) Remove(name string) error {
-	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix)) && durable.InPlace(d.FS) == nil && d.reaper.take(name) {
+	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix) || strings.HasSuffix(name, store.HistorySuffix)) && durable.InPlace(d.FS) == nil && d.reaper.take(name) {
 		return nil
 	}
 	return d.FS.Remove(name)

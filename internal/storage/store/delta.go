@@ -53,7 +53,8 @@ type Delta struct {
 	patches  bool // the history reaches back far enough
 	runs     []run
 	changes  *merger // of those, or nil
-	next     []byte  // the key up to which that has been read
+	pairs    *merger // of the snapshot
+	next     []byte  // the key up to which both have been read
 }
 
 // Delta begins one for a peer whose outline is as of our checkpoint since, or as of none for 0. The spared spaces, which are in
@@ -87,6 +88,7 @@ func (p *Snapshot) totals() (map[SpaceID]Sum, error) {
 func (d *Delta) Close() {
 	if d.changes != nil {
 		d.changes.close()
+		d.pairs.close()
 		d.changes = nil
 	}
 }
@@ -106,9 +108,9 @@ func (p *deltaPage) put(key, value []byte, present bool) bool {
 // ReadPage returns the page that starts at a key, which is nil for the first. The outline is what [Install.Outline] gave
 // for that key or an earlier one, and the page ends where that does at the latest.
 func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) {
-	if d.changes == nil || !bytes.Equal(from, d.next) {
+	if goesOn := d.changes != nil && len(from) > 0 && bytes.Equal(from, d.next); !goesOn {
 		d.Close()
-		d.changes = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange)
+		d.changes, d.pairs = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange), d.snapshot.newMerger()
 	}
 	p := deltaPage{from: maxKey(from, savedKey), end: sharedRange.End, maxBytes: maxBytes, outline: outline.Pairs}
 	if p.Index = d.snapshot.index; outline.Next != nil {
@@ -146,11 +148,11 @@ func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
 		}
 		switch how {
 		case patched:
-			err = d.putChanges(it, p, sp)
+			err = d.putChanges(p, sp)
 		case replaced, replacedByCopy:
 			p.putAll(it, spaceRange(sp))
 		}
-		if err != nil || it.Error() != nil {
+		if err = cmp.Or(err, it.Error(), d.snapshot.store.Err()); err != nil {
 			return err
 		}
 		sp, more = firstSpace(it, spaceRange(sp).End)
@@ -237,13 +239,12 @@ func (m *merger) touches(sp SpaceID) (bool, error) {
 }
 
 // putChanges adds a space's keys that are in the history, and those of the outline that the peer has wrong.
-func (d *Delta) putChanges(it *pebble.Iterator, p *deltaPage, sp SpaceID) error {
+func (d *Delta) putChanges(p *deltaPage, sp SpaceID) error {
 	keys, any := p.within(dataRange(sp, nil))
 	if !any {
 		return nil
 	}
-	it.SetBounds(keys.Start, keys.End)
-	ours := walker{it: it}
+	s := d.snapshot.store
 	p.outlined(keys.Start)
 	// compareUpTo deals with the outline's keys up to one that the history has, and reports whether the page has room left.
 	compareUpTo := func(changed []byte) bool {
@@ -254,8 +255,8 @@ func (d *Delta) putChanges(it *pebble.Iterator, p *deltaPage, sp SpaceID) error 
 				return true
 			}
 			if order < 0 {
-				value, present := ours.get(key)
-				if it.Error() != nil || !bytes.Equal(digest, digestOf(value, present)) && !p.put(key, value, present) {
+				value, present, err := d.pairs.get(key)
+				if s.failAsDamaged(err) != nil || !bytes.Equal(digest, digestOf(value, present)) && !p.put(key, value, present) {
 					return false
 				}
 			}
@@ -268,7 +269,7 @@ func (d *Delta) putChanges(it *pebble.Iterator, p *deltaPage, sp SpaceID) error 
 	err := d.changes.each(func(key, value []byte, present bool) bool {
 		return bytes.Compare(key, keys.End) < 0 && compareUpTo(key) && p.put(key, value, present)
 	})
-	if err == nil && p.Next == nil && it.Error() == nil {
+	if err == nil && p.Next == nil && s.Err() == nil {
 		compareUpTo(keys.End)
 	}
 	return forgotten(err)
@@ -282,32 +283,19 @@ func digestOf(value []byte, present bool) []byte {
 	return wire.Fixed(nil, SumOf(nil, value).Digest)
 }
 
-// A walker looks up keys in ascending order.
-type walker struct {
-	it      *pebble.Iterator
-	started bool
+// newMerger reads a snapshot past the block cache. It is right only in the spaces that have pairs, and no holes.
+func (p *Snapshot) newMerger() *merger {
+	return p.store.newMerger(fuse{p.store.pebbleFS, p.store}, p.runs, sharedRange)
 }
 
-// nearSteps is how many keys a walker steps over before it seeks, which costs about as much.
-const nearSteps = 12
-
-// reach goes to the first key that isn't below this one, and reports whether there is any.
-func (w *walker) reach(key []byte) bool {
-	for steps := 0; w.started && steps < nearSteps; steps++ {
-		if !w.it.Valid() || bytes.Compare(w.it.Key(), key) >= 0 {
-			return w.it.Valid()
-		}
-		w.it.Next()
+// get looks up a key, which each then passes over. Keys must be asked for in order.
+func (m *merger) get(key []byte) (value []byte, present bool, err error) {
+	c, err := m.seek(key)
+	if c == nil || !bytes.Equal(c.key, key) {
+		return nil, false, err
 	}
-	w.started = true
-	return w.it.Error() == nil && w.it.SeekGE(key)
-}
-
-func (w *walker) get(key []byte) (value []byte, present bool) {
-	if w.reach(key) && bytes.Equal(w.it.Key(), key) {
-		return w.it.Value(), true
-	}
-	return nil, false
+	m.visited = append(m.visited[:0], key...)
+	return c.value, c.present, nil
 }
 
 // SumOfAll adds up everything but some spaces, which are in order. It reads the whole store, so it is for tests.

@@ -30,10 +30,12 @@ type Install struct {
 	store     *Store
 	era       uint64
 	old       *Snapshot
+	oldPairs  *merger
 	oldTotals map[SpaceID]Sum
 	spaces    []oldSpace // that the pages have yet to pass
 	spared    []SpaceID
 	outline   outline
+	warmth    warmth
 
 	next   []byte
 	done   bool
@@ -60,18 +62,24 @@ type newSpace struct {
 	apart    bool // it is or was a copy, so it shares no table
 	sum      Sum
 	passed   []byte // the old keys below this one have been dealt with
-	warm     []byte // pairs for the cache
 }
 
 // Install begins one. It forgets all that has been written since the last checkpoint, and supersedes every snapshot and ingest.
 // The machine lane must be stopped until [Install.Close], and must then start again from whichever checkpoint the disk has.
-func (s *Store) Install(plan Plan) (in *Install, err error) {
+func (s *Store) Install(plan Plan) (*Install, error) {
 	if err := s.Rewind(); err != nil {
 		return nil, err
 	}
+	return s.install(plan, false)
+}
+
+// Again begins another install after one that has landed and been closed, and keeps the cache. The machine lane must not have run since.
+func (in *Install) Again(plan Plan) (*Install, error) { return in.store.install(plan, true) }
+
+func (s *Store) install(plan Plan, again bool) (in *Install, err error) {
 	in = &Install{store: s, spared: plan.Spared, totals: map[SpaceID]Sum{}}
 	in.tables = []*table{s.newTable(CategoryIngest), s.newTable(CategoryIngest)}
-	if in.old, err = s.pin(totalsRange, false); err != nil {
+	if in.old, err = s.pin(sharedRange, false); err != nil {
 		return nil, err
 	}
 	in.era = in.old.era
@@ -82,6 +90,7 @@ func (s *Store) Install(plan Plan) (in *Install, err error) {
 		in.old.Close()
 		return nil, err
 	}
+	in.oldPairs, in.warmth = in.old.newMerger(), s.newWarmth(in.oldTotals, again)
 	return in, nil
 }
 
@@ -116,9 +125,6 @@ func (in *Install) Add(page Page) error {
 			failure = in.end(old)
 		}
 	})
-	if in.space != nil {
-		in.warmCache()
-	}
 	if err = cmp.Or(err, failure); err == nil {
 		in.next, in.done = bytes.Clone(page.Next), page.Next == nil
 	}
@@ -146,29 +152,63 @@ func (in *Install) take(old *walker, key, value []byte, present bool) (err error
 	if c == nil || c.id != sp || c.how == unchanged || !contains(spaceRange(sp), key) || !present && c.how != patched {
 		return fmt.Errorf("%w: a key doesn't follow its heading", ErrBadPage)
 	}
-	if c.how != patched {
-		in.deleteOldKeys(old, key)
-		c.passed = append(append(c.passed[:0], key...), 0)
+	if c.how == patched {
+		return in.patch(key, value, present)
 	}
-	oldValue, wasPresent := old.get(key)
+	in.deleteOldKeys(old, key)
+	c.passed = append(append(c.passed[:0], key...), 0)
 	// A space without a total is written even where it is the same, so that our own history shows it as changed.
-	if same := present == wasPresent && bytes.Equal(value, oldValue); !same || !c.hasTotal {
-		in.write(key, value, present)
+	same := old.reach(key) && bytes.Equal(old.it.Key(), key) && bytes.Equal(old.it.Value(), value)
+	if !same || !c.hasTotal {
+		in.write(key, value, true)
 	}
-	if !c.hasTotal || key[dataPrefixBytes-1] != inSpaceData {
-		return nil
-	}
-	key = key[dataPrefixBytes:]
-	if wasPresent && c.how == patched {
-		c.sum = c.sum.Minus(SumOf(key, oldValue))
-	}
-	if present {
-		c.sum, c.warm = c.sum.Plus(SumOf(key, value)), AppendPair(c.warm, key, value)
+	if c.hasTotal && isDataKey(key) {
+		c.sum = c.sum.Plus(SumOf(key[dataPrefixBytes:], value))
+		in.warmth.add(key, value, !same)
 	}
 	return nil
 }
 
+func isDataKey(key []byte) bool { return key[dataPrefixBytes-1] == inSpaceData }
+
+// patch takes a change to a space whose sum is kept from that of the old checkpoint.
+func (in *Install) patch(key, value []byte, present bool) error {
+	if !isDataKey(key) {
+		return fmt.Errorf("%w: a patch has a record", ErrBadPage)
+	}
+	before, known := in.warmth.sumOf(key)
+	if !known {
+		err := in.warmth.addUpTo(in.oldPairs, key)
+		if err == nil {
+			before, err = in.oldSum(key)
+		}
+		if err != nil {
+			return in.store.failAsDamaged(err)
+		}
+	}
+	var after Sum
+	if present {
+		after = SumOf(key[dataPrefixBytes:], value)
+	}
+	if in.space.sum = in.space.sum.Minus(before).Plus(after); after != before {
+		in.write(key, value, present)
+	}
+	if present {
+		in.warmth.add(key, value, true)
+	}
+	return nil
+}
+
+func (in *Install) oldSum(key []byte) (Sum, error) {
+	value, present, err := in.oldPairs.get(key)
+	if !present {
+		return Sum{}, err
+	}
+	return SumOf(key[dataPrefixBytes:], value), nil
+}
+
 func (in *Install) write(key, value []byte, present bool) {
+	in.warmth.forget(key)
 	if t := in.tableFor(key); present {
 		t.set(key, value)
 	} else {
@@ -200,11 +240,23 @@ func (in *Install) deleteOldKeys(old *walker, upTo []byte) {
 	}
 }
 
-func (in *Install) warmCache() {
-	if c := in.space; len(c.warm) > 0 {
-		in.store.Warm(c.id, c.warm)
-		c.warm = c.warm[:0]
+// A walker looks up keys in ascending order.
+type walker struct {
+	it      *pebble.Iterator
+	started bool
+}
+
+// reach goes to the first key that isn't below this one, and reports whether there is any.
+func (w *walker) reach(key []byte) bool {
+	const nearSteps = 4 // cost about as much as a seek
+	for steps := 0; w.started && steps < nearSteps; steps++ {
+		if !w.it.Valid() || bytes.Compare(w.it.Key(), key) >= 0 {
+			return w.it.Valid()
+		}
+		w.it.Next()
 	}
+	w.started = true
+	return w.it.Error() == nil && w.it.SeekGE(key)
 }
 
 func (in *Install) beginSpace(old *walker, sp SpaceID, how treatment) error {
@@ -234,6 +286,13 @@ func (in *Install) beginSpace(old *walker, sp SpaceID, how treatment) error {
 	if in.space = c; c.apart {
 		in.nextTable()
 	}
+	if c.hasTotal && (how == replaced || how == patched && in.warmth.passes) {
+		in.warmth.expectAll(sp)
+	}
+	if how == patched {
+		_, err := in.oldPairs.seek(dataRange(sp, nil).Start)
+		return in.store.failAsDamaged(err)
+	}
 	return nil
 }
 
@@ -244,8 +303,12 @@ func (in *Install) endSpace(old *walker) error {
 	}
 	if c.how >= replaced {
 		in.deleteOldKeys(old, spaceRange(c.id).End)
+	} else if c.how == patched {
+		if err := in.warmth.addUpTo(in.oldPairs, spaceRange(c.id).End); err != nil {
+			return in.store.failAsDamaged(err)
+		}
 	}
-	if in.warmCache(); c.apart {
+	if c.apart {
 		in.nextTable()
 	}
 	total := in.totals[c.id]
@@ -265,10 +328,11 @@ func (in *Install) dropSpace(old *walker) {
 	gone := in.spaces[0]
 	in.spaces = in.spaces[1:]
 	_, spared := slices.BinarySearch(in.spared, gone.id)
-	_, wasService := in.oldTotals[gone.id]
+	_, hadTotal := in.oldTotals[gone.id]
+	_, hasTotal := in.totals[gone.id]
 	switch keys := spaceRange(gone.id); {
 	case spared:
-	case gone.isCopy || wasService:
+	case gone.isCopy || hadTotal && !hasTotal: // a service's space is never used again
 		in.tableFor(keys.Start).deleteRange(keys)
 		if in.dropped = append(in.dropped, gone.id); gone.isCopy {
 			in.copies = append(in.copies, gone.id) // it may be fetched again, so its name must stay until it is cut out
@@ -308,11 +372,9 @@ func (in *Install) Land() error {
 		return err
 	}
 	defer s.leave()
-	in.old.Close()
-	for _, t := range in.tables {
-		if err := t.finish(); err != nil {
-			return err
-		}
+	in.closeOld()
+	if err := s.finishAll(in.tables); err != nil {
+		return err
 	}
 	if err := s.fail(s.keepIncrements(nil, nil)); err != nil { // they would have a gap
 		return err
@@ -331,13 +393,21 @@ func (in *Install) Land() error {
 
 // Close ends an install. Unless that has landed, it deletes its tables and empties the cache.
 func (in *Install) Close() {
-	in.old.Close()
+	in.closeOld()
 	for _, t := range in.tables {
 		t.discard()
 	}
 	if !in.landed {
 		_ = in.store.Rewind() // it fails only with the store
 	}
+}
+
+func (in *Install) closeOld() {
+	if in.oldPairs != nil {
+		in.oldPairs.close()
+		in.oldPairs = nil
+	}
+	in.old.Close()
 }
 
 // Pinned reports whether something is reading a snapshot, which an install would close. Any lane may ask.

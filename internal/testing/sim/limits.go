@@ -25,7 +25,7 @@ var oftenDrawn = []string{
 	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes", "Move.LingerTime",
 	"Host.LongestClientsWait", "Router.SampleEvery", "Router.DelayTarget", "Router.DelayTolerance", "Router.OverloadRises", "Router.LeastRise",
 	"Router.SlowSpell", "Host.TrailTime",
-	"Machine.LongStreamBytes", "Replica.ManyPeers", "Consensus.BusyBytes", "CatchUp.Lag", "CatchUp.Window",
+	"Machine.LongStreamBytes", "Replica.ManyPeers", "Consensus.BusyBytes", "CatchUp.Lag", "CatchUp.Window", "Consensus.CaughtUpEntries",
 }
 
 // drawLimits changes a few limits in some seeds and many in others. Small limits hide each other: a queue

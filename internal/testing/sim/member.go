@@ -311,6 +311,7 @@ func (m *member) event(name string) {
 			m.s.fail("replica %v has refused a peer's state, though nothing has changed one behind its checksums", m.id)
 		}
 		m.checkNothingForged(name)
+		m.followDelta(name)
 		m.s.aimAtRollout(m, name)
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])

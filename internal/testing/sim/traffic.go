@@ -124,6 +124,7 @@ func (s *simulation) unleash(d time.Duration) {
 		s.layTrigger(d)
 	}
 	s.layAmbushes(s.setup.ambushes, d)
+	s.leaveFollowersBehind()
 	if s.backups != nil {
 		s.backups.takeDuring(d)
 	} else {

@@ -7,23 +7,16 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/replica"
-	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
-// S2000: a leader paces itself by its fastest majority, so a follower that is a fifth slower loses ground for as long as the load lasts.
+// S2000: a leader paces itself by its fastest majority, so a follower that is a fifth slower lost ground for as long as the load lasted.
 func TestLosingABusyLeaderCostsUnderASecondThoughAFollowerIsSlower(t *testing.T) {
-	if knownbug.Open(t, "S2000", `the lost leader cost a call`) {
-		return
-	}
 	expectAQuickSuccession(t, busyCallGap, slowByAFifth)
 }
 
-// With equal machines, it never makes up for the time in which it was down.
+// With equal machines, it never made up for the time in which it was down.
 func TestLosingABusyLeaderCostsUnderASecondLongAfterAFollowersRestart(t *testing.T) {
-	if knownbug.Open(t, "S2000", `the lost leader cost a call`) {
-		return
-	}
 	expectAQuickSuccession(t, busyCallGap, downForAWhile)
 }
 

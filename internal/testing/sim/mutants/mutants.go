@@ -51,6 +51,51 @@ var mutants = []mutant{
 		"	c.hearOfCut(h.Cut)\n",
 		"",
 	}}},
+	{"skip-beyond-the-stable-index", []edit{{
+		"internal/replica/consensus/skip.go",
+		"min(e.state, n.Stable(), n.commit)",
+		"min(e.state, n.commit)",
+	}}},
+	{"skip-beyond-the-state", []edit{{
+		"internal/replica/consensus/skip.go",
+		"min(e.state, n.Stable(), n.commit)",
+		"min(e.state*2, n.Stable(), n.commit)",
+	}}},
+	{"take-a-state-that-lacks-a-copy", []edit{{
+		"internal/replica/catchup/receiver.go",
+		"err != nil || own.Done {",
+		"err != nil && own.Done {",
+	}}},
+	{"offer-an-unstable-takeover", []edit{{
+		"internal/replica/catchup/sender.go",
+		"return facts.Stable < takeover &&",
+		"return false &&",
+	}}},
+	{"outline-no-keys", []edit{{
+		"internal/storage/store/outline.go",
+		"o.add(key, digestOf(value, present))",
+		"_, _ = value, present",
+	}}},
+	{"install-without-the-totals", []edit{{
+		"internal/storage/store/install.go",
+		"case !c.hasTotal || c.sum == total:",
+		"case true:",
+	}}},
+	{"install-in-two-steps", []edit{{
+		"internal/storage/store/install.go",
+		"	if err := s.ingestCheckpoint(in.index,",
+		"	_ = s.ingest(pebble.KeyRange{}, nil, in.tables[1:]...)\n	if err := s.ingestCheckpoint(in.index,",
+	}}},
+	{"keep-a-cached-key-that-a-delta-changes", []edit{{
+		"internal/storage/store/install.go",
+		"	in.warmth.forget(key)\n",
+		"",
+	}}},
+	{"drop-a-space-that-is-only-empty", []edit{{
+		"internal/storage/store/install.go",
+		"case gone.isCopy || hadTotal && !hasTotal:",
+		"case gone.isCopy || hadTotal || !hasTotal:",
+	}}},
 	{"skip-fsync", []edit{{
 		"internal/storage/wal/disk.go",
 		"	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",

@@ -31,6 +31,15 @@ var scenarios = map[string]scenario{
 	"leader-needs-no-witnesses":              {simPackage, "TestADivergedLeaderWithABareMajorityGivesNoWrongAnswer"},
 	"rely-on-old-disks-without-a-power-cut":  {simPackage, "TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica"},
 	"run-a-lost-call-after-the-revived-ones": {simPackage, "TestALostServicesCallDoesNotRunAfterTheRevivedOnes"},
+	"skip-beyond-the-stable-index":           {"./internal/replica/consensus", "TestALogSkipsNoFurtherThanItsStateOrTheStableIndex"},
+	"skip-beyond-the-state":                  {"./internal/replica/consensus", "TestALogSkipsNoFurtherThanItsStateOrTheStableIndex"},
+	"take-a-state-that-lacks-a-copy":         {simPackage, "TestASlowFollowerKeepsACopyThatItsPeerLacks"},
+	"offer-an-unstable-takeover":             {"./internal/replica/catchup", "TestAStateIsOfferedOnlyOnceItsTakeoversAreStable"},
+	"outline-no-keys":                        {"./internal/storage/store", "TestADeltaBringsOnlyWhatHasChanged"},
+	"install-without-the-totals":             {"./internal/storage/store", "TestADeltaThatDoesNotAddUpIsNotInstalled"},
+	"install-in-two-steps":                   {"./internal/storage/store", "TestAPowerCutDuringAnInstallLeavesOneCheckpointOrTheOther"},
+	"keep-a-cached-key-that-a-delta-changes": {"./internal/storage/store", "TestADeltaBringsOnlyWhatHasChanged"},
+	"drop-a-space-that-is-only-empty":        {"./internal/storage/store", "TestADeltaDropsReplacesAndSparesSpaces"},
 	"wall-time-never-goes-back":              {simPackage, "TestALongStepOfMostClocksCostsOnlyTime"},
 }
 

@@ -1,0 +1,78 @@
+# Catching up by a delta
+
+## The problem
+
+A follower caught up by running the log again. A busy group makes entries nearly as fast as a follower runs them, so 20 s of absence took
+about 20 s to make up, and a follower that was a fifth slower never did ([S2000](bugs/S2000-a-busy-groups-follower-stays-behind.md)).
+The group looked whole, and had no slack. With three of seven back for 4 s, a lost leader stopped it for 40 and 43 s, and 17% of the calls were refused.
+
+The entries of those 20 s are 110 MiB, and take 10 s of a core. The keys that they changed are 35 MiB.
+
+## Options
+
+| | what it costs | |
+|---|---|---|
+| The leader rests for a follower | a slow machine takes up to a third of its group's time | tried for S2000, not kept |
+| Drop the state and fetch a whole one | grows with the state, and two of three replicas were without a checkpoint at once | tried for S2000, not kept |
+| Send a peer's checkpoint files as they are | 87 to 100 MiB, and one ingest for each checkpoint, since their tables overlap. No state between two of those can be checked | the prototype |
+| **The peer merges those files, and sends pairs** | 35 MiB, 0.25 s of the sender's core, and one ingest | chosen |
+
+Each replica keeps second names for the tables of its last 35 s of checkpoints: the *history*. That writes nothing twice. With a minute, a service that has left could hold disk space for longer than D36 allows. It may take
+as much as the kept log, and an eighth of the disk's spare space. Pebble's sequence numbers could not take its place, since compactions erase them.
+
+### Deletions that leave no trace
+
+Replicas cut checkpoints at different entries. A record that is made and removed between two of the sender's is in none of its tables, and may be in the receiver's checkpoint.
+
+| | |
+|---|---|
+| Keep every deletion | 11 to 23% more CPU on every call, in the prototype |
+| Keep them for all but the host's records | 3%, and the store would have to know which keys those are |
+| Send from an earlier checkpoint, so that the receiver can tell by itself | two or three checkpoints more, which is five times as much for a slow follower. Not built |
+| **The receiver lists the keys of its own last checkpoints, with digests** | nothing on a call's path. The sender looks them up, which was 0.15 of its 0.39 s at first |
+
+## What makes it safe
+
+- **A service's space is patched only if both checkpoints claim a total for it.** The receiver takes the old pairs' sums from its old total, adds the new ones, and compares. So a service never
+  depends on a history being right. One that doesn't add up is sent again whole. A service that has left now keeps its total, or its old copy would be sent whole.
+- **Any other space is sent whole,** unless it is large and neither history has a key of it. That one case rests on the histories, and only the simulation checks it.
+- **One ingest** takes the disk from its old checkpoint to the peer's. The log skips only afterwards, and no further than that state or the stable index.
+- **Copies.** One that has had none of the log's writes depends only on its source, so the receiver keeps its own, and a staged service is not sent. Any other comes from the sender, with the saved state that
+  describes it. The receiver declines a state that lacks a copy which it holds, and a state is offered only once its takeovers are stable. The model shows what goes wrong without either rule.
+- **Only a service's or a copy's space is dropped as a range.** Bulk reads don't see such a deletion, and the store may cut a dropped space out at any later time. A space that is merely empty at the sender is used again.
+- **The follower stays what it was.** It has forgotten nothing of its log, so one that counted goes on counting, as in a rerun. One that had restarted is admitted by the usual rule.
+
+In the simulation each sender adds up its whole snapshot, and each receiver compares its disk with that after the install. A patch that doesn't add up fails the seed too, though the replica would go on.
+That found a bug in one of 120 wide seeds: if a delta's only page was lost, the sender read the second from cursors that had reached their ends, and sent no changes.
+
+## What each change gained
+
+One group of three on a shared machine, a core for each replica, 60 to 70% busy, and a follower away for 14 or 15 s. One run each, so the figures are rough.
+
+| | from its start to admitted | the fetch | its CPU in the next seconds |
+|---|---|---|---|
+| One round, with the old state read through Pebble's iterator | 3.6 s | 1.7 s | 90 to 94% for 3 s |
+| Bulk reads, no old entries sent meanwhile, and a second round | about 2.1 s | 1.45 s | 83, 76 and 68% |
+| Summaries of the unchanged keys in place of their values, and a third of the sender's core | 1.6 s | 1.0 s | as its peers |
+
+- The iterator took 0.56 of the receiver's 0.83 s, for blocks that it put in the block cache.
+- Caching the unchanged values cost 0.42 s in page faults, and the replay still spent 0.39 s asking the disk for keys that it lacks. Now the cache is told that it has seen them all.
+- The group goes on during a round, and a follower with a third of its core to spare needs twice as long again to replay that. The second round keeps the cache, and took 0.33 s.
+
+On the quiet machine, with groups of 7, the first row's build gave `peak-return-leader` longest waits of 0.92 and 2.7 s, and `peak-faults` 1.4 s, with no call refused.
+
+## When a follower asks
+
+Being 2 s behind is not enough for a follower that is slower: it would be 1 s behind on average, and so would a lost leader's calls. But a catch-up empties the cache, so
+an ordinary hitch must not cause one. So the first needs 2 s. For 35 s after that, a follower that isn't gaining asks at 250 ms, or at twice what the last such catch-up took.
+
+A wrong guess: at first every later catch-up needed twice the lag that the last had taken. After a long absence that was over 2 s, and a follower with no time to spare stayed that far behind for good.
+
+## What is left
+
+- A follower that waits for a copy doesn't ask, so [S1280](bugs/S1280-a-slow-follower-is-never-ready-amid-moves.md) stays, and so does `replica/readahead.go`. A delta would bring the arrived services over the same slow link.
+- A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
+- The log is still replayed if a disk is low, if the follower is serving a backup or an export, or if no history reaches back and the state is large. So `replica/catchup.go` stays too.
+- A follower that is behind the leader's log still drops its state, though a delta could bring only the services that differ.
+- A slower follower loses its cache at each catch-up. The second round shows how to keep the clean part of it.
+- A service that arrived meanwhile is sent whole, even to a follower that had a staged copy of it.
