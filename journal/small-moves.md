@@ -27,7 +27,7 @@ machine fills by itself is gone. The messages are as they were, and so is the mo
 
 That made the log the cheaper way up to a larger size. A fetched copy costs each replica 3 to 4 ms whatever its size, and the log costs the destination's leader about 6 µs more for each KiB, with six followers.
 By that estimate they meet at about 600 KiB, and `Move.SmallBytes` is 640 KiB, with 64 bytes added for each pair. Other sizes were not timed. An entry starts no more mirrors once it has read 384 KiB, and none
-while 1 MiB of whole services waits on their stream, since seals would wait behind those.
+while 1 MiB of whole services waits on their stream, since seals would wait behind those. A move whose order names a rate is still a copy above 48 KiB, since only a copy can keep to one.
 
 The registry now looks at all moves only after a pause of 1 ms for each 512 of them. A new order doesn't wait for that.
 

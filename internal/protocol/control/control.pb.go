@@ -2270,7 +2270,8 @@ type Begin struct {
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"` // see Pace
+	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`      // see Pace
+	Throttled     bool                   `protobuf:"varint,72,opt,name=throttled,proto3" json:"throttled,omitempty"` // the order names a rate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2329,6 +2330,13 @@ func (x *Begin) GetDestination() uint32 {
 func (x *Begin) GetStaged() bool {
 	if x != nil {
 		return x.Staged
+	}
+	return false
+}
+
+func (x *Begin) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
 	}
 	return false
 }
@@ -8085,12 +8093,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"ModuleGone\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\arefused\x18\x02 \x01(\bR\arefused\"p\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"\x8e\x01\n" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
 	"\vdestination\x18\x03 \x01(\rR\vdestination\x12\x17\n" +
-	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\"N\n" +
+	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x1c\n" +
+	"\tthrottled\x18H \x01(\bR\tthrottled\"N\n" +
 	"\x05Begun\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +

@@ -22,9 +22,11 @@ const pairBytes = 64
 // weight is the work of moving the service through the logs, in bytes.
 func (s *service) weight() int64 { return s.sum.Bytes + pairBytes*s.sum.Keys }
 
-// goesInLog reports whether the move would go through the logs if its mirror started now.
+// goesInLog reports whether the move would go through the logs if its mirror started now. Only a copy can keep to a rate, so
+// a move that has one does so only if it is no more than a batch.
 func (e *sourceEnd) goesInLog(d *departure) bool {
-	return !d.offer.InRounds && !e.limits.SmallBytes.Exceeded(d.service.weight())
+	keepsToRate := d.throttled && e.limits.BatchBytes.Exceeded(int(d.service.sum.Bytes))
+	return !d.offer.InRounds && !keepsToRate && !e.limits.SmallBytes.Exceeded(d.service.weight())
 }
 
 // wentInLog is for the offer of a move whose mirror has started.

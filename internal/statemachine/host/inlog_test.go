@@ -77,6 +77,18 @@ func TestASmallServiceIsNotFrozenBeforeItsDestinationHasLoadedItsModule(t *testi
 	g.expect(g.host.arrivals[1].state == movestate.AwaitingSeal, "true")
 }
 
+func TestASmallServiceWhoseOrderNamesARateIsCopied(t *testing.T) {
+	for _, throttled := range []bool{false, true} {
+		g := newBench(t)
+		pairsOf{g.host.rows[a].service}.Insert([]byte("Dk"), make([]byte, 100<<10))
+		begin := &control.Begin{Move: 1, Service: uint32(a), Destination: 1, Throttled: throttled}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: begin}}).Encode())
+		g.restart()
+		g.ready(a, control.Ready_NEAR)
+		g.expect(g.host.departures[1].offer.wentInLog() != throttled, "true")
+	}
+}
+
 func TestAnEntryWithASealRunsNoHandlersUnlessOneHasJustBeenSpared(t *testing.T) {
 	g := newBench(t)
 	sealAndCall := func(move uint64) {

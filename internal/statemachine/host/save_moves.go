@@ -74,7 +74,7 @@ func loadOffer(o *layout.Offer) Offer {
 func (d *departure) save() *layout.Departure {
 	return &layout.Departure{
 		Move: uint64(d.move), Service: uint32(d.service.id), Destination: uint32(d.destination), State: uint32(d.state), Since: int64(d.since),
-		Paused: d.paused, Offer: d.offer.save(), Credit: d.credit, Slowed: d.slowed, SentBytes: d.sentBytes, ReportAt: int64(d.reportAt),
+		Paused: d.paused, Throttled: d.throttled, Offer: d.offer.save(), Credit: d.credit, Slowed: d.slowed, SentBytes: d.sentBytes, ReportAt: int64(d.reportAt),
 		Unacked: d.unacked, Mark: d.mark, MirroredAt: int64(d.mirroredAt), Copied: d.copied.messages, Mirror: d.mirror.save(),
 	}
 }
@@ -89,7 +89,7 @@ func (h *Host) loadDeparture(saved *layout.Departure, r *wire.Reader) {
 		move: grid.MoveID(saved.Move), service: h.rows[id].service, destination: grid.GroupID(saved.Destination),
 		state: min(movestate.Source(saved.State), movestate.Abandoned), since: grid.Time(saved.Since), paused: saved.Paused, offer: loadOffer(saved.Offer),
 		credit: saved.Credit, slowed: saved.Slowed, sentBytes: saved.SentBytes, reportAt: grid.Time(saved.ReportAt),
-		unacked: saved.Unacked, mark: saved.Mark, mirroredAt: grid.Time(saved.MirroredAt),
+		throttled: saved.Throttled, unacked: saved.Unacked, mark: saved.Mark, mirroredAt: grid.Time(saved.MirroredAt),
 	}
 	for _, message := range saved.Copied {
 		d.copied.add(message)

@@ -1073,6 +1073,7 @@ type Departure struct {
 	MirroredAt    int64                  `protobuf:"varint,14,opt,name=mirrored_at,json=mirroredAt,proto3" json:"mirrored_at,omitempty"`
 	Copied        [][]byte               `protobuf:"bytes,15,rep,name=copied,proto3" json:"copied,omitempty"`
 	Mirror        *Mirror                `protobuf:"bytes,16,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Throttled     bool                   `protobuf:"varint,17,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1218,13 @@ func (x *Departure) GetMirror() *Mirror {
 		return x.Mirror
 	}
 	return nil
+}
+
+func (x *Departure) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
+	}
+	return false
 }
 
 type Mirror struct {
@@ -1808,7 +1816,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tin_rounds\x18\x04 \x01(\bR\binRounds\x12\x1a\n" +
 	"\bmirrored\x18\x05 \x01(\x04R\bmirrored\x12\x16\n" +
-	"\x06reader\x18\x06 \x01(\rR\x06reader\"\xd1\x03\n" +
+	"\x06reader\x18\x06 \x01(\rR\x06reader\"\xef\x03\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
@@ -1828,7 +1836,8 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\vmirrored_at\x18\x0e \x01(\x03R\n" +
 	"mirroredAt\x12\x16\n" +
 	"\x06copied\x18\x0f \x03(\fR\x06copied\x12/\n" +
-	"\x06mirror\x18\x10 \x01(\v2\x17.meridian.layout.MirrorR\x06mirror\"\x9b\x02\n" +
+	"\x06mirror\x18\x10 \x01(\v2\x17.meridian.layout.MirrorR\x06mirror\x12\x1c\n" +
+	"\tthrottled\x18\x11 \x01(\bR\tthrottled\"\x9b\x02\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12!\n" +
