@@ -84,7 +84,7 @@ func (n *Node) leasedUntil() time.Duration {
 // justMissedLeader is true during the first campaigns after a leader has fallen silent.
 func (n *Node) justMissedLeader() bool {
 	v := &n.vote
-	return v.ledTerm == n.term && n.World.Elapsed()-v.ledAt < n.electionTimeout()
+	return v.ledTerm == n.term && n.World.Elapsed()-v.ledAt < longestTimeout(n.Limits)+n.electionTime()
 }
 
 // giveWay puts off our campaign, so as not to split a vote that we are about to give. It does so only once for each

@@ -48,8 +48,13 @@ func (p *punctuality) need(now, timeout time.Duration) {
 	p.second, p.needed[0] = now/time.Second, max(p.needed[0], timeout)
 }
 
-// noteGap takes the time between two events that were to be no more than expected apart.
-func (p *punctuality) noteGap(now, gap, expected time.Duration) {
+// noteGap takes the time between two events that were to be no more than expected apart. One that no timeout would have
+// outlasted is an outage, and no reason to wait longer than usual for the next.
+func (p *punctuality) noteGap(now, gap, expected time.Duration, l *limits.Consensus) {
+	if gap > longestTimeout(l) {
+		p.need(now, l.ElectionTimeout.Get())
+		return
+	}
 	p.need(now, timeoutAfter(gap, expected))
 }
 
@@ -86,7 +91,7 @@ func (n *Node) timeLeader(term uint64, promised bool) {
 		expected = promisedGap(n.Limits)
 	}
 	if sameLeader {
-		v.punctuality.noteGap(now, now-v.ledAt, expected)
+		v.punctuality.noteGap(now, now-v.ledAt, expected, n.Limits)
 	}
 	if !sameLeader || !promised {
 		v.punctuality.need(now, n.Limits.ElectionTimeout.Get())
@@ -99,7 +104,7 @@ func (n *Node) timeLeader(term uint64, promised bool) {
 func (n *Node) timeSelf() {
 	v, now, gap := &n.vote, n.World.Elapsed(), promisedGap(n.Limits)
 	if late := now - v.tickedAt - n.Limits.TickInterval.Get(); late > 0 && v.tickedAt != 0 {
-		v.punctuality.noteGap(now, gap+late, gap)
+		v.punctuality.noteGap(now, gap+late, gap, n.Limits)
 	}
 }
 
