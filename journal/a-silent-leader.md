@@ -26,7 +26,7 @@ In the simulation a group of five had a call every 20 ms for 300 s. Its leader w
 | no stalls; or 2% of the frames lost, and delays of up to 20 ms | 2 and 100 ms | 0 | 0 | not run |
 | three stalls a second | 2 ms | 7 | 6 | 4 |
 | | 100 ms | 3 | 2 | 1 |
-| one in 2.5 s | 2 ms | 0 | 4 | 0 |
+| one in 2.5 s | 2 ms | 0 | 4 | 1 |
 | one in 10 s | 2 ms | 0 | 1 | 1 |
 | either of those | 100 ms | 0 | 0 | 0 |
 
@@ -40,3 +40,24 @@ With real processes, a grid of each build ran at the same time on four shared co
 | 4 groups | 0; 0 | 0; 0 |
 | 4 groups, and 100 busy loops for 2 s in each 15 | 1; 1 | 0; 0 |
 | 7 groups, and 150 such loops | 2; 2 | 3; 1 |
+
+Another wrong guess was that any delay should lengthen the timeout. A replica that had been paused for a second then gave its next leader the longest. In a story whose leaders are paused in turn
+under a flood, the backlog took about 6 s to end, where it had taken 3. A delay that no timeout would have outlasted now counts as an outage.
+
+## Waits
+
+These are the longest waits in ms, on a machine of 32 cores, with each workload cut short after its last fault. No call was refused. In the runs in brackets the machine's CPUs waited for their host for over 50 s.
+The builds of the last column also had other changes of the same day, among them [the ranking](ranking-leaders.md).
+
+| | before | with the first version | after |
+|---|---|---|---|
+| `peak-leader`, the silent leader | 616, (1,142), 653 | 211, 182 | 225, (282), (248) |
+| `peak-leader`, the killed one | 212, (261), 207 | 254, 203 | 219, (505), (214) |
+| `sick-leader` | not run | 177 | 1,255, (333), (201) |
+| `lost-zone` | not run | 556 | 554, (859), (652) |
+
+The noisiest run of `peak-leader` also had a wait of 706 ms before either fault. What is left:
+
+- **A killed leader costs what it did.** It dies 5 s after the traffic has begun, so it still has 300 ms, and the closed connections come first.
+- **A throttled leader is silent for just 90 ms at a time.** If its followers miss it at once, calls wait 200 ms. If not, they learn to wait for it, and it gives way after about 0.8 s, as before.
+- **In `lost-zone` the longest wait is a frozen service's,** for 320 to 410 ms. It probably waits for the registry, which has no steady work, and so keeps the long timeout.

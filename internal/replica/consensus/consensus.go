@@ -266,6 +266,7 @@ func (n *Node) Tick() {
 		}
 		n.pulse()
 		n.reviewPromise()
+		n.dropVainHandOver()
 		n.checkQuorum()
 		n.admit()
 		n.findFloor()

@@ -335,5 +335,12 @@ func (n *Node) Lacks(peer int, index uint64) bool { return n.matches()[peer] < i
 // HandOver asks a peer to take over as leader.
 func (n *Node) HandOver(index int) { n.raft.TransferLeader(voterID(index)) }
 
+// dropVainHandOver ends one to a peer that has been lost meanwhile. Raft would take no entry for up to a second.
+func (n *Node) dropVainHandOver() {
+	if to := n.raft.BasicStatus().LeadTransferee; to != raft.None && !n.InTouch(indexOf(to)) {
+		n.raft.TransferLeader(n.id())
+	}
+}
+
 // HandingOver reports whether a hand-over is under way. No entry can be proposed until it has ended or been given up.
 func (n *Node) HandingOver() bool { return n.raft.BasicStatus().LeadTransferee != raft.None }

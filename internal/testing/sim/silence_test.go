@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/protocol/control"
 	"meridian/internal/testing/sim/testservice"
 	"meridian/internal/testing/slow"
 )
@@ -105,4 +106,17 @@ func TestALeaderWhoseWorkEndsIsNotMissed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHandOverToAFollowerThatDiesJustThenCostsLittle(t *testing.T) {
+	busyGroup(t, 3, func(s *simulation, g *group, service *service) {
+		leader, successor, calls := g.leader(), s.follower(g), len(s.clients.outcomes)
+		successor.hardware.Latency = 20 * time.Millisecond
+		request := &control.HandOver{Term: leader.replica.Health().Term, To: uint32(successor.id.Index)}
+		leader.ask(&control.Question{Kind: &control.Question_HandOver{HandOver: request}})
+		defer s.killOne(successor)()
+		s.pass(2 * time.Second)
+		s.expect(s.handOvers() == 1 && g.leader() == leader, "the lead was handed over %d times", s.handOvers())
+		s.expect(s.longestWait(service, calls) < 400*time.Millisecond, "a call waited %v", s.longestWait(service, calls))
+	})
 }
