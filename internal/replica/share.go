@@ -108,7 +108,7 @@ func (l chargedLane) Do(f func()) {
 
 // charge is for work that began at a time of world.SpareClock.
 func (r *Replica) charge(c budget.Class, began time.Duration) {
-	r.account.Charge(r.world.Elapsed(), c, world.SpareClock(r.world)-began)
+	r.account.Charge(r.world.Elapsed(), c, began, world.SpareClock(r.world))
 }
 
 // chargeBackup is for a page that has been read, or nil. It tells the backup how long to rest before it asks for another.

@@ -69,10 +69,3 @@ func ThreadTime() time.Duration {
 	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // the clock exists
 	return time.Duration(t.Nano())
 }
-
-// processTime returns the CPU time that all threads have used.
-func processTime() time.Duration {
-	var t syscall.Timespec
-	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // the clock exists
-	return time.Duration(t.Nano())
-}

@@ -21,6 +21,3 @@ func ThreadTime() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // it fails only for an unknown clock
 	return time.Duration(t.Nano())
 }
-
-// processTime is not known here.
-func processTime() time.Duration { return 0 }

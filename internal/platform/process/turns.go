@@ -83,9 +83,6 @@ func (*World) Hurry() { Hurry() }
 // SpareClock serves world.SpareClock.
 func (*World) SpareClock() time.Duration { return theTurns().spareClock() }
 
-// CPU serves world.CPU.
-func (*World) CPU() (used time.Duration, cores int) { return processTime(), runtime.GOMAXPROCS(0) }
-
 func (t *turns) now() time.Duration { return time.Since(t.born) }
 
 func (t *turns) hurry() { t.hurriedTo.Store(int64(t.now() + hurryTime)) }

@@ -110,14 +110,6 @@ func SpareClock(w World) time.Duration {
 	return w.Elapsed()
 }
 
-// CPU returns the CPU time that the node has used, and how many cores it may use. A world that doesn't know has two idle ones.
-func CPU(w World) (used time.Duration, cores int) {
-	if w, ok := w.(interface{ CPU() (time.Duration, int) }); ok {
-		return w.CPU()
-	}
-	return 0, 2
-}
-
 // Release says that nothing refers to a frame any more which has come on the channel grid.Bulk. Calling it is optional.
 func Release(w World, frame []byte) {
 	if w, ok := w.(interface{ Release([]byte) }); ok {

@@ -66,6 +66,7 @@ type Account struct {
 
 	measuredAt time.Duration
 	spareClock time.Duration // then
+	chargedTo  time.Duration // by that clock
 }
 
 // A Grant is what a leader says in each entry.
@@ -137,11 +138,14 @@ func (a *Account) share(now time.Duration) float64 {
 	return max(min(a.room, a.grant(now).Share), Floor)
 }
 
-// Charge takes the time of some work that has just ended.
-func (a *Account) Charge(now time.Duration, c Class, took time.Duration) {
+// Charge takes some work that has just ended, by the clock of Measure. Lanes that run side by side mostly wait for each other,
+// so no time is charged twice.
+func (a *Account) Charge(now time.Duration, c Class, began, ended time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.putOff(now, now-took, c, took)
+	took := max(ended-max(began, a.chargedTo), 0)
+	a.chargedTo = max(a.chargedTo, ended)
+	a.putOff(now, now-(ended-began), c, took)
 }
 
 // Reserve charges the least time that some bytes take, before they are asked for, so that copies side by side can't overshoot
@@ -161,7 +165,7 @@ func (a *Account) putOff(now, began time.Duration, c Class, work time.Duration) 
 	later(&a.byFloor[c], c.floor())
 	share := a.share(now)
 	for lower := c; lower < Classes; lower++ {
-		if share < 1 || lower > c { // with all of the time, the first class may use several cores
+		if share < 1 || lower > c { // with all of the time, a class has no reason to wait for itself
 			later(&a.byShare[lower], share)
 		}
 	}

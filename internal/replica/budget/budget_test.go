@@ -14,13 +14,14 @@ const ms = time.Millisecond
 func work(calls, granted float64, classes ...Class) (shares [Classes]float64) {
 	const span = 20 * time.Second
 	a := NewAccount(&limits.Default().Budget)
-	var spare time.Duration
+	var spare, worked time.Duration
 	for now := ms; now < span; now += ms {
 		a.Granted(now, Grant{Share: granted})
 		spare += time.Duration((1 - calls) * float64(ms))
 		for _, c := range classes {
 			if a.DueAt(c) < now {
-				a.Charge(now, c, ms)
+				a.Charge(now, c, worked, worked+ms)
+				worked += ms
 				shares[c] += float64(ms) / float64(span)
 			}
 		}
@@ -53,13 +54,24 @@ func TestEachClassHasWhatThoseBeforeItLeaveOrItsFloor(t *testing.T) {
 	}
 }
 
+func TestLanesThatRunSideBySideAreChargedOnce(t *testing.T) {
+	a := NewAccount(&limits.Default().Budget)
+	a.Granted(time.Hour, Grant{Share: 0.5})
+	for range 3 {
+		a.Charge(time.Hour, Order, 0, 100*ms)
+	}
+	if wait := a.DueAt(Order) - time.Hour; wait != 90*ms {
+		t.Errorf("after 100 ms with half of the time, it waits for %v", wait)
+	}
+}
+
 // The registry aborts a move that stands still, so a slow disk must not be paid for twenty times over.
 func TestNoWorkWaitsLongHoweverSlowItsLastStep(t *testing.T) {
 	a := NewAccount(&limits.Default().Budget)
 	a.Granted(time.Hour, Grant{Share: Floor})
-	a.Charge(time.Hour, Relief, time.Minute)
+	a.Charge(time.Hour, Relief, 0, time.Minute)
 	for c := range Classes {
-		a.Charge(time.Hour, c, time.Minute)
+		a.Charge(time.Hour, c, time.Duration(c+1)*time.Minute, time.Duration(c+2)*time.Minute)
 		if wait := a.DueAt(c) - time.Hour; wait != time.Second {
 			t.Errorf("class %d waits for %v", c, wait)
 		}

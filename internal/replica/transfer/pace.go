@@ -119,7 +119,7 @@ func (p *Puller) charge(l *pull, bytes int64) {
 
 // spend charges work that began at a time of world.SpareClock.
 func (p *Puller) spend(class budget.Class, began time.Duration) {
-	p.Budget.Charge(p.World.Elapsed(), class, world.SpareClock(p.World)-began)
+	p.Budget.Charge(p.World.Elapsed(), class, began, world.SpareClock(p.World))
 }
 
 // charge is for a page that a sender has made, and tells its receiver how long to rest.
@@ -128,7 +128,7 @@ func (s *Server) charge(class budget.Class, began time.Duration, p *page) {
 		return
 	}
 	now := s.World.Elapsed()
-	s.Budget.Charge(now, class, world.SpareClock(s.World)-began)
+	s.Budget.Charge(now, class, began, world.SpareClock(s.World))
 	s.Budget.Reserve(now, class, int64(len(p.Pairs)))
 	p.rest, p.overloaded = max(s.Budget.DueAt(class)-now, 0), s.Budget.Overloaded(now)
 }

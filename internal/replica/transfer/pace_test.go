@@ -45,7 +45,8 @@ func mibPerSecond(ceiling int64, c host.Copy, writeRate int64) int {
 		w.now = max(w.now, p.pacedUntil(l))
 		p.Budget.Granted(w.now, budget.Grant{Share: budget.Floor})
 		p.charge(l, 1<<20)
-		p.Budget.Charge(w.now, p.class(l), 10*time.Millisecond)
+		w.now += 10 * time.Millisecond
+		p.Budget.Charge(w.now, p.class(l), w.now-10*time.Millisecond, w.now)
 	}
 	return int(mibs/w.now.Seconds() + 0.5)
 }
