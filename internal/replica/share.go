@@ -71,11 +71,7 @@ func (l *leader) reviewShare() {
 		in.Room = room
 	}
 	s.governor.Step(now, in)
-	grant := s.governor.Grant()
-	share := min(grant.Share, own) // every commit needs the leader
-	if grant.Overloaded || s.governor.Uncalled(now) {
-		share = 1
-	}
+	share := s.governor.ForMoves(now, own)
 	if !in.Moving {
 		s.told, s.due = 0, false
 	} else if share > s.told*retellRatio || share < s.told/retellRatio || share == 1 && s.told != 1 {

@@ -179,3 +179,21 @@ func TestOnlyAnOverloadFromBeforeTheMovesMakesThemRelief(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWithMuchRoomAdmitsMovesThoughTheyLengthenItsEntries(t *testing.T) {
+	for _, c := range []struct {
+		room       float64
+		backlogged bool
+		want       float64
+	}{{0.9, false, 0.4}, {0.3, false, Floor}, {0.9, true, Floor}} {
+		g := newGroup()
+		entry := func(share float64) Entry {
+			return Entry{Wait: ms + time.Duration(share*float64(time.Second)), Steps: int64(g.now), Backlogged: c.backlogged && share > 0}
+		}
+		g.run(2*time.Second, Inputs{Room: c.room}, entry)
+		g.run(time.Second, Inputs{Room: c.room, Moving: true}, entry)
+		if got := g.ForMoves(g.now, c.room); !near(got, c.want) {
+			t.Errorf("%+v: its moves have %.3f", c, got)
+		}
+	}
+}

@@ -12,9 +12,10 @@ import (
 // only while the work can't be the cause: when there is none, or it is at its floor. So a long copy doesn't get used to its own
 // delays, and a change of load holds it down only for a moment.
 type Governor struct {
-	limits *limits.Budget
-	grant  Grant
-	wary   bool // calls have been delayed since the work began
+	limits     *limits.Budget
+	grant      Grant
+	backlogged bool // in the last interval, every entry left calls waiting
+	wary       bool // calls have been delayed since the work began
 
 	// Of the present interval:
 	beganAt time.Duration
@@ -36,6 +37,8 @@ const (
 	step = 0.25
 	// firstPart is the part of its room with which work starts. A first burst builds a backlog that outlasts it by seconds.
 	firstPart = 1.0 / 3
+	// idlePart is the floor of ForMoves for a group that is all idle.
+	idlePart = 0.5
 	// usualIntervals is over about how many the usual wait is averaged.
 	usualIntervals = 16
 	// leastIntervals are learnt whatever else runs, since a new leader has nothing to go by.
@@ -80,7 +83,7 @@ func (g *Governor) Step(now time.Duration, in Inputs) {
 		return
 	}
 	switch {
-	case g.Uncalled(now):
+	case g.uncalled(now):
 		g.grant, g.keptUpAt = unlimited, now
 	case g.entries > 0:
 		g.judge(now, in)
@@ -88,8 +91,8 @@ func (g *Governor) Step(now time.Duration, in Inputs) {
 	g.beganAt, g.waited, g.entries, g.cleared = now, 0, 0, false
 }
 
-// Uncalled reports whether nobody is there to be delayed.
-func (g *Governor) Uncalled(now time.Duration) bool {
+// uncalled reports whether nobody is there to be delayed.
+func (g *Governor) uncalled(now time.Duration) bool {
 	return now-g.calledAt > staleIntervals*g.limits.Interval.Get()
 }
 
@@ -104,7 +107,7 @@ func (g *Governor) judge(now time.Duration, in Inputs) {
 	if !working || share <= Floor || g.learnt < leastIntervals {
 		g.learn(wait)
 	}
-	if g.cleared || in.Moving {
+	if g.backlogged = !g.cleared; g.cleared || in.Moving {
 		g.keptUpAt = now
 	}
 	backlogLasts := g.limits.Interval.Reached((now - g.keptUpAt) / overloadedIntervals)
@@ -134,3 +137,18 @@ func (g *Governor) learn(wait time.Duration) {
 
 // Grant returns the group's share.
 func (g *Governor) Grant() Grant { return g.grant }
+
+// ForMoves returns the share by which the registry admits the group's moves, given the leader's own room, since every commit needs that.
+//
+// Any work in the log makes the short entries of a nearly idle group several times as long, which its callers hardly feel. So
+// while it keeps up, it has a floor that grows with its room. The work outside the log still follows the Grant.
+func (g *Governor) ForMoves(now time.Duration, room float64) float64 {
+	share := min(g.grant.Share, room)
+	switch {
+	case g.grant.Overloaded || g.uncalled(now):
+		return 1
+	case g.backlogged:
+		return share
+	}
+	return max(share, idlePart*room*room)
+}
