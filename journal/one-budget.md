@@ -56,3 +56,12 @@ An order that outlasts the traffic shares its end with the reading back of all v
 | `busy-gigabyte`: the move; bystanders | 19.3 s; 0.8× | 22.0 s; 4.8×, with flushes of 90 ms that lasted while the share was at 6% |
 | `storm`: the order; stall | | 12.9 s; 805 ms |
 | `drain-small`: the order; stall | 16.9 s; 79 ms | 13.5 s; 539 ms |
+
+**A nearly idle group.** With small services in the log, the governor held a drain at its floor: 300 moves a second beside 2,000 calls a second, and 1,500 without those. Any such work makes an entry of 1 ms several times as long.
+A group that keeps up now admits moves with at least half the square of its room. `drain-tiny` with groups of one replica, on four cores of a busy machine, then took 6.9 s, with a stall of 59 ms (one run).
+
+## What is left
+
+- `busy-order` misses its targets for the stall, the bystanders and the large order. Its longest waits are single pauses of 40 to 70 ms, in which a leader's threads wait for their core. They came at any share, and were not traced.
+- A move of tens of MiB with tiny values fills its room for 4 s, and the rest of its order waits.
+- A full link shows only in the entries' waits. No run had one.
