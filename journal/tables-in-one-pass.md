@@ -53,3 +53,23 @@ sender from 1.65 s to 0.64. I had meant never to cache a first round, but a serv
 **The disk.** A copy had 512 KiB on its way to the disk, and waited for that before it wrote more. It now has 2 MiB. Its tables are flushed together when they land, and a long copy lands up to eight at once, so a crash loses at most a fifth of it.
 
 **A wiped replica's** pages came through Pebble's iterator and block cache, with a new seek for each. A space that fills pages is now read as a move's is.
+
+## Results
+
+On a quiet machine of 32 cores with one disk, under [the budget](one-budget.md), with new seeds and shortened traffic. Every run is listed. No release ran beside them, so its figures are those of earlier days.
+
+| | 4810e2f4 | now | target |
+|---|---|---|---|
+| a wiped replica of 3.6 GiB, whose sender is killed halfway | 47 s | has the state after 5.0 s, and is ready after 6.7; longest wait 21 ms | 15 s |
+| `busy-gigabyte`: the move; bystanders' p99 | 16 s; 1.0 to 1.3× | 18.6, 16.0 and 9.8 s; 1.0, 2.9 and 1.5× | 5 s: **missed** |
+| the same, in memory | | 9.4 s; 1.1× | |
+| `four-gigabytes` | 25 s | 30.6 s; 3.5×; a stall of 216 ms | 10 s: **missed** |
+
+No replica took more than 808 MiB.
+
+**The bottleneck has moved.** In `four-gigabytes` a receiver took 466 MiB/s for 5 s, which is the target's pace. Then writing a MiB took 5 ms in place of 1.2, the logs' flushes slowed, the share fell to 0.3, and it took 40 to 110 MiB/s.
+Three receivers wrote 1.4 GiB/s to one disk, which seems to sustain far less. The time that a copy waits for the disk is charged to its share as if it were CPU time, so a slow disk counts three times over.
+
+In `busy-gigabyte` the share was about 0.4, and the receivers' lanes used all of it, at 3 to 10 ms for each MiB where a profile shows 1.2 ms of CPU time. Even at 2.2 s of CPU time for each GiB, that share allows no less than 5 s.
+
+**Not yet tried:** to charge only CPU time, and leave the disk to the entries' waits; to land on a lane of its own; and to compare 2 MiB in flight with 512 KiB, which may explain the slow flushes.
