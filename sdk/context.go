@@ -23,7 +23,7 @@ func (c *Context) Key() string {
 }
 
 // Destroy erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Its calls still run.
-// Replies that earlier handlers have deferred end with NoReply, unless this handler gives them. The key can be used again at once,
+// Replies that it has deferred so far end with NoReply, unless this handler gives them. The key can be used again at once,
 // so what the handler does after Destroy begins a new instance. In a plain service it ends the handler, with no effect.
 func (c *Context) Destroy() { c.host.Destroy() }
 

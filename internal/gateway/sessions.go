@@ -28,7 +28,8 @@ type sessionPool struct {
 }
 
 // A borrower is one subject that calls one service or partition. A session counts against its subject there, so it is lent to no other.
-type borrower struct{ tenant, subject, address string }
+// The instance is its token's: see token.Claims.Session.
+type borrower struct{ tenant, subject, instance, address string }
 
 type pooledSession struct {
 	id     grid.SessionID

@@ -312,6 +312,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P946](P946-resends-used-up-a-rate.md): resends to a group that was down used up a token's rate.
 - [L1120](L1120-node-behind-a-retrying-proxy.md): behind a proxy that retries, a call from Node got another call's reply.
 - [L1102](L1102-an-old-resend-at-a-closed-service.md): ten minutes after it ran, a call to a closed service was told that it was refused.
+- [L2320](L2320-an-instance-gave-anothers-reply.md): a call to one instance was given another's reply.
 
 ## Commands raced, or acted before they had checked
 
@@ -740,6 +741,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1302](P1302-a-refused-preface-was-not-read.md): a first request to a server of HTTP/1 could fail.
 - [P1501](P1501-the-autopilot-dropped-a-staged-copy.md): the autopilot dropped an operator's staged copy.
 - [P1848](P1848-two-spellings-of-a-host-got-one-port.md): two spellings of a host got the same port.
+- [S2321](S2321-a-destroyed-instance-kept-a-ticket.md): an instance that was destroyed kept a deferred reply open.
 
 ## A test or its tools rested on timing
 

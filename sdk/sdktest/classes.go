@@ -102,17 +102,15 @@ func (h *handling) Destroy() {
 	}
 	clear(h.store)
 	clear(h.timers)
+	h.doomed = slices.Sorted(maps.Keys(h.deferred))
 	h.incarnation, h.migrated = h.incarnation+1, len(h.service.class.migrations)
 }
 
 func (h *handling) destroyed() bool { return h.incarnation != h.service.incarnation }
 
-// endDestroyedTickets ends the replies that an instance had deferred before the handler which has destroyed it.
+// endDestroyedTickets ends the replies that an instance had deferred before it was destroyed, and that the handler has not given since.
 func (h *handling) endDestroyedTickets() {
-	if !h.destroyed() {
-		return
-	}
-	for _, ticket := range slices.Sorted(maps.Keys(h.service.deferred)) {
+	for _, ticket := range h.doomed {
 		if call, open := h.deferred[ticket]; open {
 			delete(h.deferred, ticket)
 			h.replies = append(h.replies, func() { call.answer(sdk.NoReply, []byte{}) })

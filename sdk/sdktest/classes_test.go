@@ -1,6 +1,7 @@
 package sdktest_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -34,5 +35,30 @@ func TestATimerThatItsInstancesMigrationEndsDoesNotRun(t *testing.T) {
 	}
 	if grid.Advance(time.Minute); ran != " migration of a migration of b" {
 		t.Fatal(ran)
+	}
+}
+
+func TestDestroyEndsAReplyThatItsOwnHandlerHasDeferred(t *testing.T) {
+	grid := sdktest.New()
+	grid.DeployClass("c", sdk.Service{Calls: sdk.Calls{"do": func(c *sdk.Context, steps []byte) (_ []byte, err error) {
+		var ticket sdk.Ticket
+		for step := range strings.FieldsSeq(string(steps)) {
+			switch step {
+			case "defer":
+				ticket = c.Defer()
+			case "destroy":
+				c.Destroy()
+			case "reply":
+				err = c.ReplyTo(ticket, nil)
+			}
+		}
+		return nil, err
+	}}})
+	for steps, want := range map[string]error{
+		"defer destroy": sdktest.ErrNoReply, "destroy defer destroy": sdktest.ErrNoReply, "defer destroy reply": nil, "destroy defer": sdktest.ErrUnanswered,
+	} {
+		if _, err := grid.Call("c@x", "do", steps); err != want {
+			t.Errorf("%s: got %v, want %v", steps, err, want)
+		}
 	}
 }

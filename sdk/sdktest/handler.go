@@ -19,6 +19,7 @@ type handling struct {
 	answer    answer   // of the current call, until it is deferred
 	fired     *timer   // the one whose handler this is
 	cancelled []string // timers' names
+	doomed    []uint64 // the tickets that were open at the last Destroy
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()

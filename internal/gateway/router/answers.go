@@ -113,6 +113,12 @@ func (t *tracker) turnedAway(c *call, a *grid.Answer) {
 	case grid.Private:
 		t.resolver.lookUpAgain(c.service)
 		t.refuse(c, outcome.UnknownAddress)
+	case grid.LeaseTaken:
+		if !c.mayRun() {
+			t.finish(c, Outcome{Code: outcome.Malformed, Body: []byte(leaseTaken), TurnedAway: true})
+			return
+		}
+		t.refuse(c, outcome.Unavailable)
 	case grid.OverQuota:
 		t.refuseForQuota(c, a)
 	case grid.Overloaded:

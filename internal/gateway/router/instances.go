@@ -26,6 +26,8 @@ func (c *class) place(key []byte) (number int, hash grid.KeyHash) {
 	return hash.Partition(c.Partitions), hash
 }
 
+const leaseTaken = "the session has used this lease for another instance: give each instance a later lease"
+
 // An instance is the key of a call to one.
 type instance struct {
 	key  []byte
@@ -39,8 +41,8 @@ func asInstance(in *Call) (Call, bool) {
 		return Call{}, false
 	}
 	c := *in
-	if c.Address, c.instance.key = in.Address[:len(name)+1], key; grid.LeaseStart(c.Number) == 0 && c.Eras != AsksForEra {
-		c.Session = c.Session.ForInstance(key)
+	if c.Address, c.instance.key = in.Address[:len(name)+1], key; c.Eras != AsksForEra {
+		c.Session = c.Session.ForInstance(key, c.Number)
 	}
 	return c, true
 }

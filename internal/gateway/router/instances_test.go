@@ -76,3 +76,19 @@ func TestAnInstancePassesTheBacklogOfAnother(t *testing.T) {
 		t.Errorf("sent %s", got)
 	}
 }
+
+func TestACallDoesNotJoinAnotherInstancesOrTakeItsAnswer(t *testing.T) {
+	s := newScript(t)
+	s.call("c@x", 1<<grid.LeaseBits+1)
+	s.call("c@y", 1<<grid.LeaseBits+1)
+	s.resolved(firstPartition("secret"))
+	s.resolved(firstPartition("secret"))
+	calls, text := s.sentToInstances()
+	if len(calls) != 2 || calls[0].Session == calls[1].Session {
+		t.Fatalf("sent %s: %v", text, calls)
+	}
+	x, _ := calls[0].Session.Lent()
+	if y, _ := calls[1].Session.Lent(); x != y {
+		t.Errorf("one session's leases have the records %x and %x", x, y)
+	}
+}

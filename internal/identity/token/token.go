@@ -96,17 +96,29 @@ var (
 func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 
 // Session returns the grid's name for one of the bearer's sessions. It depends on the tenant and the subject, and not on
-// the token, so a session outlives the token that began it.
+// the token, so a session outlives the token that began it. But a session's leases end each other, whichever instances they are
+// for. So a token for one instance counts as a subject of its own.
 func (c *Claims) Session(name []byte) grid.SessionID {
 	var buffer [256]byte
 	who := buffer[:0]
 	if c.Tenant != "" {
 		who = wire.Bytes(append(who, 0), c.Tenant) // no subject has the length 0
 	}
+	if instance := c.Instance(); instance != "" {
+		who = wire.Bytes(append(who, 0, 0), instance) // nor has any tenant
+	}
 	who = wire.Bytes(who, c.Subject)
 	sum, subject := sha256.Sum256(append(who, name...)), sha256.Sum256(who)
 	copy(sum[4:8], subject[:]) // see grid.SessionID.Subject
 	return grid.SessionID{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// Instance returns the address of the only instance that the token may call, or "".
+func (c *Claims) Instance() string {
+	if grid.InstanceKey(c.Service) == "" {
+		return ""
+	}
+	return c.Service
 }
 
 // Caller returns what the bearer's calls say of it.
@@ -135,7 +147,7 @@ func (c *Claims) check() error {
 		return errors.New("a tenant's token can't have the role operate: deploy may do all that a tenant can")
 	case c.Tenant != "" && grid.CheckTenant(c.Tenant) != nil:
 		return grid.CheckTenant(c.Tenant)
-	case c.Service != "" && (c.Role != Call || len(c.Service) > grid.MaxAddressBytes && (grid.InstanceKey(c.Service) == "" || len(c.Service) > grid.MaxInstanceBytes)):
+	case c.Service != "" && (c.Role != Call || len(c.Service) > grid.MaxAddressBytes && (c.Instance() == "" || len(c.Service) > grid.MaxInstanceBytes)):
 		return fmt.Errorf("a token for one service has the role call, and an address of at most %d bytes", grid.MaxAddressBytes)
 	}
 	_, err := ParseRole(string(c.Role))

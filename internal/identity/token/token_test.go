@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"meridian/internal/protocol/grid"
 )
 
 var now = time.Unix(1_800_000_000, 0)
@@ -102,6 +104,20 @@ func TestAKeyNamesAllThatWentBeforeIt(t *testing.T) {
 		third, err := ParseKey(second.Next().Encode())
 		if err != nil || first.Ended() != nil || !slices.Equal(third.Ended(), []string{first.ID(), second.ID()}) {
 			t.Error(first.Ended(), third.Ended(), err)
+		}
+	}
+}
+
+func TestATokenForOneInstanceHasSessionsOfItsOwn(t *testing.T) {
+	session := func(service string) grid.SessionID {
+		return (&Claims{ID: NewID(), Subject: "kiosk", Service: service}).Session([]byte("name"))
+	}
+	if session("") != session("op") || session("op@a") != session("op@a") {
+		t.Error("a new token has lost its subject's sessions")
+	}
+	for _, other := range []string{"", "op@b"} {
+		if session("op@a").Subject() == session(other).Subject() {
+			t.Errorf("tokens for op@a and for %q count as one subject", other)
 		}
 	}
 }

@@ -136,9 +136,24 @@ func NextLease(number uint64) (start uint64, left bool) {
 	return start, true
 }
 
-// ForInstance returns the id of the session's calls to one instance that have no lease.
-func (id SessionID) ForInstance(key []byte) SessionID {
+// ForInstance returns the session of a call to an instance. No two instances have the same, so nothing that goes by a call's session
+// and number can take it for another instance's. Under a lease only the last 32 bits are the instance's: see Lent.
+func (id SessionID) ForInstance(key []byte, number uint64) SessionID {
 	var buffer [16 + MaxKeyBytes]byte
 	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], id[0]), id[1]), key...))
+	if LeaseStart(number) != 0 {
+		shared, _ := id.Lent()
+		return shared.LentTo(binary.LittleEndian.Uint32(sum[:]))
+	}
 	return SessionID{uint64(id.Subject())<<32 | uint64(binary.LittleEndian.Uint32(sum[:])), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// Lent splits the session of a call under a lease into what all of that session's leases share, and what stands for the instance.
+func (id SessionID) Lent() (shared SessionID, borrower uint32) {
+	return SessionID{id[0], id[1] >> 32 << 32}, uint32(id[1])
+}
+
+// LentTo is the inverse of Lent.
+func (id SessionID) LentTo(borrower uint32) SessionID {
+	return SessionID{id[0], id[1] | uint64(borrower)}
 }

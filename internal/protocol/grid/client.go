@@ -227,6 +227,8 @@ const (
 	OverQuota
 	// Overloaded: this attempt was not accepted, because it would add to a backlog in Onward.Group, which it was to avoid.
 	Overloaded
+	// LeaseTaken: this attempt was not accepted, because its session has used its lease for another instance.
+	LeaseTaken
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put

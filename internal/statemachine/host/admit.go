@@ -127,8 +127,7 @@ func (s *service) nextClient() (avoid grid.GroupSet, begins bool) {
 	if s.mail.Clients.Len() == 0 || c.Decode(s.mail.Clients.At(0)) != nil {
 		return 0, false
 	}
-	known, _ := s.sessions.Get(sessions.ID(c.Session))
-	return c.Avoid, c.Number == known.Ran+1
+	return c.Avoid, c.Number == s.sessions.Ran(sessions.IDOf(&c))+1
 }
 
 // returnExcess turns back the newest of the clients' calls, if they would wait very long. A gateway sends all that it has until

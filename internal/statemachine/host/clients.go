@@ -87,7 +87,7 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 	}
 	used := w.runCall(t, c.Deadline)
 	if t.attempt = 0; w.verdict.Undone() {
-		s.sessions.UndoBegin(id, before)
+		s.sessions.UndoBegin(sessions.IDOf(c), before)
 	} else if s.lastTicket > lastTicket && s.tickets.Find(tickets.ID(s.lastTicket)) != nil {
 		w.deferred(s, c)
 	}

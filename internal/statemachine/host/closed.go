@@ -31,7 +31,7 @@ func (h *Host) fates(q *control.FateQuestion) []control.Fate {
 			fates[i] = control.Fate_FATE_RAN
 		case waiting[call]:
 			fates[i] = control.Fate_FATE_WAITING
-		case h.awaitsCopies(r.service) || r.service.sessions.MayHaveForgotten(call.Session, grid.Time(c.FirstSent)): // as after a revival
+		case h.awaitsCopies(r.service) || r.service.sessions.MayHaveForgotten(call, grid.Time(c.FirstSent)): // as after a revival
 		case !r.access.admitsCaller(c.Caller):
 			fates[i] = control.Fate_FATE_SHUT_OUT
 		}

@@ -220,6 +220,7 @@ func (g *bench) told() string {
 	names := map[grid.Status]string{
 		grid.Replied: "replied", grid.Rejected: "rejected", grid.NoReply: "no reply", grid.Expired: "expired",
 		grid.Gap: "gap", grid.Busy: "busy", grid.OverShare: "busy", grid.NoRoomToReply: "busy alone", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
+		grid.LeaseTaken: "lease taken",
 	}
 	var told []string
 	for _, a := range g.answers {

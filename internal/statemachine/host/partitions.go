@@ -21,6 +21,9 @@ import (
 
 const errNoInstance sandbox.Reject = "this is a partition of a class: call one of its instances, as CLASS@KEY"
 
+// Partition implements sessions.Service.
+func (s *service) Partition() bool { return s.partition }
+
 // forInstance has a partition's handler run for the instance with a key.
 func forInstance[T string | []byte](t *handler, key T) {
 	if s := t.service; s.partition && len(key) > 0 && grid.CheckKey(key) == nil {

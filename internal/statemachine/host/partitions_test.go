@@ -346,3 +346,76 @@ func TestInstancesTimersThatAreBehindDoNotHoldUpAnothers(t *testing.T) {
 	}
 	g.expect(quiet, "[b a]")
 }
+
+func TestALeaseServesOneInstance(t *testing.T) {
+	g := newClassBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		if string(m.Method) == "hold" {
+			_, err = h.Defer()
+			return err
+		}
+		return h.Reply([]byte(m.Self))
+	}
+	stamp := g.now
+	send := func(key string, lease, count uint64, change func(*grid.ClientCall)) string {
+		g.calls(1, func(_ uint64, c *grid.ClientCall) {
+			c.To, c.Instance, c.Number, c.FirstSent, c.Method = partition, []byte(key), lease<<grid.LeaseBits+count, stamp, []byte("who")
+			if c.Session = (grid.SessionID{1, 2}).ForInstance(c.Instance, c.Number); change != nil {
+				change(c)
+			}
+		})
+		_, told, _ := strings.Cut(g.told(), " ")
+		return told
+	}
+	hold := func(c *grid.ClientCall) { c.Method = []byte("hold") }
+	withdraw := func(c *grid.ClientCall) { c.Deadline = grid.Withdrawn }
+	g.expect(send("x", 1, 1, nil), "replied c@x")
+	g.restart()
+	g.expect(send("y", 1, 1, nil), "lease taken")
+	g.expect(send("y", 1, 1, func(c *grid.ClientCall) { c.Received, c.FirstSent = c.Number, 0 }), "lease taken")
+	g.expect(send("y", 1, 2, nil), "lease taken")
+	g.expect(send("x", 1, 1, nil), "replied c@x")
+
+	g.wait(grid.OutcomeTTL + time.Minute) // the outcome is shelved
+	g.wait(time.Second)
+	g.expect(send("y", 1, 1, nil), "lease taken")
+	old := stamp
+	stamp = g.now
+	send("x", 2, 1, hold)
+	g.expect(send("y", 1, 1, func(c *grid.ClientCall) { c.FirstSent = old }), "expired")
+	g.expect(send("x", 1, 1, func(c *grid.ClientCall) { c.FirstSent = old }), "replied c@x")
+
+	g.expect(send("y", 2, 1, withdraw), "lease taken")
+	g.expect(send("z", 3, 1, nil), "replied c@z")
+	g.expect(send("y", 2, 1, withdraw), "expired")
+	g.wait(time.Second)
+	g.expect(g.inspect("c@x").Replies.Total, "1")
+	g.expect(g.host.rows[partition].service.sessions.Len(), "1")
+}
+
+func TestDestroyEndsAReplyThatItsOwnHandlerHasDeferred(t *testing.T) {
+	for steps, want := range map[string]string{
+		"defer destroy": "no reply 0", "until destroy": "no reply 0", "destroy defer destroy": "no reply 0",
+		"defer destroy reply": "replied 0", "destroy defer": " 1", "destroy until": " 1",
+	} {
+		g := newClassBench(t)
+		told := g.do("x", func(h sandbox.Host, m *sandbox.Message) (err error) {
+			var ticket uint64
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "defer":
+					ticket, err = h.Defer()
+				case "until":
+					ticket, err = h.DeferUntil(m.Now+int64(time.Minute), []byte("late"), nil)
+				case "destroy":
+					err = destroy(h, m)
+				case "reply":
+					err = h.ReplyTo(ticket, nil)
+				}
+			}
+			return err
+		})
+		g.expect(fmt.Sprint(steps, ": ", strings.TrimPrefix(told, "taken"), " ", g.inspect("c@x").Replies.Total), steps+": "+want)
+		g.expect(g.host.rows[partition].service.timers.Len() > 0, fmt.Sprint(steps == "destroy until"))
+	}
+}

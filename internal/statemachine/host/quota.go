@@ -208,7 +208,7 @@ func (h *Host) withinCPU(s *service, message []byte) bool {
 	if !h.limits.CPUBurst.Exceeded(debt) || c.Decode(message) != nil || c.Received == c.Number || s.endsUnrun(&c) {
 		return true
 	}
-	if known, _ := s.sessions.Get(sessions.ID(c.Session)); c.Number <= known.Ran {
+	if c.Number <= s.sessions.Ran(sessions.IDOf(&c)) {
 		return true
 	} else if c.Caller.Operator() && (s.beingRevived() || grid.StepsRevival(c.Method)) { // all backups wait for a revival
 		return true

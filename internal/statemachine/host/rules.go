@@ -221,7 +221,7 @@ func (t *handler) roomForMore(to *tickets.Asker, body []byte) bool {
 func (t *handler) roomToSave(to *tickets.Asker, body []byte) bool {
 	s, l := t.service, t.service.shard.limits
 	promised := min(s.promisedBytes(), l.MaxSavedBytes.Get())
-	return !l.SmallReplyBytes.Exceeded(len(body)) || !l.MaxSavedBytes.Reached((s.SavedBytes+promised)/2) || s.sessions.SavesLittle(to.Session)
+	return !l.SmallReplyBytes.Exceeded(len(body)) || !l.MaxSavedBytes.Reached((s.SavedBytes+promised)/2) || s.sessions.SavesLittle(to.Call())
 }
 
 // DeferredReplies implements sessions.Service.
@@ -247,7 +247,7 @@ func (t *handler) Reply(body []byte) error {
 // Defer refuses only the call that would wait, and never the one that would end the waiting.
 func (t *handler) Defer() (tickets.ID, error) {
 	s, to := t.service, &t.asker
-	if !t.isCall() || to.IsClient() && s.shard.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.sessions.SavesLittle(to.Session) ||
+	if !t.isCall() || to.IsClient() && s.shard.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.sessions.SavesLittle(to.Call()) ||
 		!s.account.Fits(budgets.Tickets, budgets.TicketBytes) || !t.instanceHasRoom(budgets.TicketBytes) {
 		s.shard.countRefusal(s.id, control.Refused_NO_ROOM)
 		return 0, errTickets

@@ -37,7 +37,7 @@ func (w *shard) expireHolds(s *service) grid.Time {
 	for _, id := range ids {
 		w.ledger.Charge(budgets.RecordWork, 0)
 		w.env.Limits.Client.MaxGapWait.Use()
-		status := s.sessions.GapStatus(id.Session)
+		status := s.sessions.GapStatus(id)
 		for _, attempt := range s.mail.TakeHeld(id) {
 			w.refuse(attempt, status)
 		}

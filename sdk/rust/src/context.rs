@@ -67,8 +67,8 @@ impl<'a> Context<'a> {
         self.address.split_once('@').map_or("", |(_, key)| key)
     }
 
-    /// Erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Replies that earlier handlers
-    /// have deferred end with no reply. What the handler does afterwards begins a new instance. In a plain service it is a trap.
+    /// Erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Replies that it has
+    /// deferred so far end with no reply. What the handler does afterwards begins a new instance. In a plain service it is a trap.
     pub fn destroy(&self) {
         unsafe { abi::destroy() }
     }

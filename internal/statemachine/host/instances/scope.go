@@ -5,6 +5,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
 )
 
@@ -16,6 +17,8 @@ type Scope struct {
 
 	// Destroyed says that the handler has called Destroy. The partition must then drop what earlier handlers have left it.
 	Destroyed bool
+	// EndedTicket is the one that the handler had made when it last called Destroy, or 0.
+	EndedTicket tickets.ID
 
 	head, saved Head
 	migrations  int  // of the partition's that are due
@@ -37,7 +40,7 @@ type Run struct {
 
 // Begin returns the program for one run.
 func (s *Scope) Begin(r Run) sandbox.Program {
-	s.Run, s.Destroyed, s.head, s.runs = r, false, Head{}, 0
+	s.Run, s.Destroyed, s.EndedTicket, s.head, s.runs = r, false, 0, Head{}, 0
 	return program{s}
 }
 
@@ -154,10 +157,9 @@ func (s *Scope) Destroy() error {
 		h.Keys, h.Bytes, h.incarnation = 0, 0, h.incarnation+1
 		s.prefix = h.Prefix(s.prefix[:0], s.Key)
 	}
-	s.Destroyed, s.head.migrated = true, s.migrations
+	s.Destroyed, s.EndedTicket, s.head.migrated = true, s.Effects.Ticket, s.migrations
 	for i := range s.Effects.Timers {
-		t := &s.Effects.Timers[i]
-		t.Cancel = t.Cancel || t.Name.Ticket == 0
+		s.Effects.Timers[i].Cancel = true
 	}
 	for i := range s.Effects.Calls {
 		c := &s.Effects.Calls[i]

@@ -81,7 +81,7 @@ func ReadExpiredCalls(r *wire.Reader) (e ExpiredCalls) {
 
 // expire keeps a call that is too old from ever running, even if the wall time goes back.
 func (t *Table) expire(c *grid.ClientCall) {
-	if t.forget(ID(c.Session), c.FirstSent); !t.recent(c.Era) {
+	if t.forget(t.sessionOf(IDOf(c)), c.FirstSent); !t.recent(c.Era) {
 		return
 	}
 	e := &t.head.Expired
@@ -98,7 +98,7 @@ func (t *Table) expire(c *grid.ClientCall) {
 
 // mayBeForgotten reports whether a call may have run or expired, and left no record.
 func (t *Table) mayBeForgotten(c *grid.ClientCall) bool {
-	if !t.forgot(ID(c.Session), c.FirstSent) {
+	if !t.forgot(t.sessionOf(IDOf(c)), c.FirstSent) {
 		return false
 	}
 	if c.FirstSent <= 0 || !t.recent(c.Era) || t.head.Expired.latest.covers(c) || t.head.Expired.beforeJump.covers(c) {

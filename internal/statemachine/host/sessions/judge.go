@@ -22,13 +22,16 @@ func refuse(status grid.Status) (Action, Outcome) { return Refuse, Outcome{Statu
 
 // Judge takes an attempt at a call. Beside deciding, it drops the outcomes that the client says it has.
 func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
-	id := IDOf(c)
+	id, borrower := t.recordOf(IDOf(c))
 	s, exists := t.sessions.Get(id.Session)
-	laterLease := s.enterLease(c)
+	laterLease := t.enterLease(&s, IDOf(c))
 	t.see(c.FirstSent)
-	if o, ok := t.overdueOutcome(id, c.FirstSent); ok {
+	if o, ok := t.overdueOutcome(IDOf(c), c.FirstSent); ok {
 		t.env.Note("resend answered from the shelf")
 		return Answer, o
+	}
+	if s.lentToAnother(c.Number, borrower) {
+		return refuse(grid.LeaseTaken)
 	}
 	past, lost := t.tooOld(c), t.mayBeLost(c)
 	if c.Era > t.Era() && !past && !lost {
@@ -39,7 +42,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
 		stuck := c.Number > s.Ran+1 && c.Received == c.Number-1 && !lost && !t.mayBeForgotten(c)
 		if t.expire(c); stuck {
-			return refuse(t.GapStatus(id.Session))
+			return refuse(t.GapStatus(id))
 		}
 	}
 	if exists && !laterLease && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no timestamp, it is answered below and never runs
@@ -62,7 +65,7 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 		t.env.Note("stamp out of step")
 		return refuse(grid.BadStamp)
 	case c.Number > s.Ran+1 && c.Received > s.Ran: // its client won't send the missing number again
-		return refuse(t.GapStatus(id.Session))
+		return refuse(t.GapStatus(id))
 	case c.Number > s.Ran+1:
 		return Hold, Outcome{}
 	case len(c.Method) == 0 && c.Deadline >= t.env.Wall():
@@ -85,21 +88,22 @@ func (t *Table) Judge(c *grid.ClientCall) (Action, Outcome) {
 // HasRun reports whether a session's record covers a call, or may once have. No attempt at such a call can run: the record stays until
 // the stamp is too old. It may be asked outside an entry, so it charges nothing.
 func (t *Table) HasRun(id CallID, stamp grid.Time) bool {
-	s, exists := t.sessions.Get(id.Session)
+	s, exists := t.sessions.Get(t.sessionOf(id))
 	if exists && id.Number <= s.Ran && stamp <= s.newestStamp {
 		return true
 	}
-	return t.tooOld(&grid.ClientCall{FirstSent: stamp}) && t.MayHaveForgotten(id.Session, stamp)
+	return t.tooOld(&grid.ClientCall{FirstSent: stamp}) && t.MayHaveForgotten(id, stamp)
 }
 
 // MayHaveForgotten is forgot for a call with a stamp, and allows for a revival. It charges nothing.
-func (t *Table) MayHaveForgotten(id ID, stamp grid.Time) bool {
-	return stamp > 0 && (t.sentBeforeLoss(stamp) || t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(id))
+func (t *Table) MayHaveForgotten(id CallID, stamp grid.Time) bool {
+	return stamp > 0 && (t.sentBeforeLoss(stamp) || t.head.Forgotten.has(stamp) || stamp <= t.head.Watermarks.newest && stamp <= t.readWatermark(t.sessionOf(id)))
 }
 
 func (t *Table) acknowledge(c *grid.ClientCall) *Session {
-	s := t.sessions.Edit(ID(c.Session))
-	t.dropOutcomes(ID(c.Session), s, min(c.Received, s.Ran), grid.Never)
+	id := t.sessionOf(IDOf(c))
+	s := t.sessions.Edit(id)
+	t.dropOutcomes(id, s, min(c.Received, s.Ran), grid.Never)
 	return s
 }
 
@@ -123,8 +127,8 @@ func (t *Table) outOfStep(stamp grid.Time) bool {
 }
 
 // GapStatus is the refusal of a call that lacks a lower number.
-func (t *Table) GapStatus(id ID) grid.Status {
-	if t.sessions.Find(id) != nil {
+func (t *Table) GapStatus(id CallID) grid.Status {
+	if t.sessions.Find(t.sessionOf(id)) != nil {
 		return grid.Gap
 	}
 	return grid.UnknownSession

@@ -72,6 +72,7 @@ func (t *Table) savedOutcome(id CallID) []byte {
 // Conclude saves the outcome of a call that has none, unless its client no longer waits for it. Whether it is held in memory
 // differs between replicas. A move must not see that, and so asks for it to be written at once.
 func (t *Table) Conclude(id CallID, o *Outcome, atOnce bool) {
+	id, _ = t.recordOf(id)
 	if s := t.sessions.Find(id.Session); s == nil || id.Number <= s.Dropped {
 		return
 	}
@@ -100,6 +101,7 @@ func (t *Table) count(id ID, s *Session, o *Outcome, value []byte, sign int64) {
 // Resume drops the record that a call's reply has been put off, so that Conclude can save the reply. It reports false if there is no
 // record with this ticket. A ticket can outlast its call's record, and then its session, whose name may come to stand for another call.
 func (t *Table) Resume(id CallID, ticket uint64) bool {
+	id, _ = t.recordOf(id)
 	if t.sessions.Find(id.Session) == nil {
 		return false
 	}
@@ -139,7 +141,7 @@ func (t *Table) dropOutcomes(id ID, s *Session, upTo uint64, expiredBy grid.Time
 				return
 			}
 			if value != nil {
-				t.KeepOverdue(next, &o)
+				t.KeepOverdue(CallID{s.lentAs(id), next.Number}, &o)
 			}
 		}
 		t.dropOutcome(next, s)

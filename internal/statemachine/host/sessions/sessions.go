@@ -73,15 +73,19 @@ type Session struct {
 	newestStamp  grid.Time // of the calls that have run
 	saved        int64     // by its outcomes: see countSaved
 	tenant       uint32    // see tenantOf
+	borrower     uint32    // stands for the instance that has its present lease, if any
 }
 
 // AppendValue implements record.Value.
 func (s Session) AppendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.Ran), s.Dropped), s.checkAt), s.latest), s.newestStamp)
-	if b = wire.Int(b, s.saved); s.tenant == 0 { // as in every record before format 26
+	if b = wire.Int(b, s.saved); s.tenant == 0 && s.borrower == 0 { // as in every record before format 26
 		return b
 	}
-	return wire.Uint(b, s.tenant)
+	if b = wire.Uint(b, s.tenant); s.borrower == 0 { // and before 27
+		return b
+	}
+	return wire.Uint(b, s.borrower)
 }
 
 // A Head is the table's counters, which the service saves with its own.
@@ -105,6 +109,8 @@ type Service interface {
 	// DeferredReplies counts those that clients wait for.
 	DeferredReplies() int
 	Deleted() bool
+	// Partition reports whether it is one of a class's, so that its sessions may have leases.
+	Partition() bool
 	// StandIn reports whether it was deleted, and its records were lost with a dead group.
 	StandIn() bool
 }
@@ -136,18 +142,26 @@ func (t *Table) Len() int { return t.sessions.Len() }
 // Get returns a session's record, or an empty one.
 func (t *Table) Get(id ID) (Session, bool) { return t.sessions.Get(id) }
 
+// Ran returns the number up to which a call finds that its session has run.
+func (t *Table) Ran(id CallID) uint64 {
+	s, _ := t.sessions.Get(t.sessionOf(id))
+	t.enterLease(&s, id)
+	return s.Ran
+}
+
 // Begin notes that a call runs, and returns what UndoBegin needs.
 func (t *Table) Begin(c *grid.ClientCall) (before Session) {
-	s := t.sessions.Edit(ID(c.Session))
+	id := t.sessionOf(IDOf(c))
+	s := t.sessions.Edit(id)
 	before = *s
-	s.enterLease(c)
+	t.enterLease(s, IDOf(c))
 	if s.latest, s.newestStamp = t.service.Clock(), max(s.newestStamp, c.FirstSent); s.Ran == s.Dropped {
 		s.checkAt = s.latest.Add(t.ttl.OutcomeTTL.Get())
 		t.service.SweepBy(s.checkAt)
 	}
 	if s.Ran++; before.Ran == 0 {
 		s.tenant = tenantOf(c)
-		t.subjects.add(ID(c.Session), s.tenant, +1, 0)
+		t.subjects.add(id, s.tenant, +1, 0)
 		t.account.Reserve(budgets.Sessions, budgets.SessionBytes)
 		t.account.Charge(budgets.RecordWork, 0)
 	}
@@ -155,8 +169,8 @@ func (t *Table) Begin(c *grid.ClientCall) (before Session) {
 }
 
 // UndoBegin is for a call that is to run again, as if it never had.
-func (t *Table) UndoBegin(id ID, before Session) {
-	if before.Ran > 0 {
+func (t *Table) UndoBegin(call CallID, before Session) {
+	if id := t.sessionOf(call); before.Ran > 0 {
 		*t.sessions.Edit(id) = before
 	} else {
 		t.remove(id, 0)
@@ -190,7 +204,7 @@ func (t *Table) expireSessions(needed func(ID) bool) grid.Time {
 		if s.Dropped == s.Ran {
 			s.checkAt = s.latest.Add(t.ttl.SessionTTL.Get())
 			if t.ttl.SessionTTL.Reached(now.Sub(s.latest)) {
-				if !needed(id) && t.forgetSession(id, &s) {
+				if !needed(s.lentAs(id)) && t.forgetSession(id, &s) {
 					continue
 				}
 				s.checkAt = now.Add(t.ttl.OutcomeTTL.Get())
@@ -234,9 +248,12 @@ func (t *Table) Save() { t.sessions.Save() }
 // Restore takes a pair with record.TagSession. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
 	k, v := wire.Read(key[1:]), wire.Read(value)
-	s := Session{v.Uint(), v.Uint(), grid.Time(v.Uint()), grid.Time(v.Uint()), grid.Time(v.Uint()), v.Int(), 0}
+	s := Session{v.Uint(), v.Uint(), grid.Time(v.Uint()), grid.Time(v.Uint()), grid.Time(v.Uint()), v.Int(), 0, 0}
 	if v.More() {
 		s.tenant = uint32(v.Uint())
+	}
+	if v.More() {
+		s.borrower = uint32(v.Uint())
 	}
 	t.sessions.Restore(ReadID(&k), s, sum)
 }

@@ -93,9 +93,9 @@ func (t *Table) mayAddSession(id ID, tenant uint32) bool {
 }
 
 // SavesLittle reports whether a session may go beyond the limits on saved outcomes. Those end at twice MaxSavedBytes, and this at three times.
-func (t *Table) SavesLittle(id ID) bool {
-	s, _ := t.sessions.Get(id)
-	return t.savesLittle(id, s.tenant)
+func (t *Table) SavesLittle(id CallID) bool {
+	s, _ := t.sessions.Get(t.sessionOf(id))
+	return t.savesLittle(id.Session, s.tenant)
 }
 
 func (t *Table) savesLittle(id ID, tenant uint32) bool {

@@ -28,7 +28,7 @@ var mutants = []mutant{
 	}}},
 	{"one-session-for-all-instances", []edit{{
 		"internal/gateway/router/instances.go",
-		`c.Session = c.Session.ForInstance(key)`,
+		`c.Session = c.Session.ForInstance(key, c.Number)`,
 		`_ = key`,
 	}}},
 	{"take-an-earlier-lease-for-a-later", []edit{{
