@@ -61,6 +61,9 @@ One group of three on a shared machine, a core for each replica, 60 to 70% busy,
 
 On the quiet machine, with groups of 7, the first row's build gave `peak-return-leader` longest waits of 0.92 and 2.7 s, and `peak-faults` 1.4 s, with no call refused.
 
+With 1.1 GiB in four services and 30 MB of writes a second, the first try failed after 120 MiB: a new checkpoint had pushed the oldest tables out of the sender's history.
+The follower replayed the log, as it should. The history now stays while a delta is read, unless the disk is low.
+
 ## When a follower asks
 
 Being 2 s behind is not enough for a follower that is slower: it would be 1 s behind on average, and so would a lost leader's calls. But a catch-up empties the cache, so

@@ -69,6 +69,7 @@ func (p *Snapshot) Delta(since uint64, spared []SpaceID) (d *Delta, err error) {
 	if d.totals, err = p.totals(); err != nil {
 		return nil, err
 	}
+	p.store.history.readers.Add(1)
 	return d, nil
 }
 
@@ -84,8 +85,13 @@ func (p *Snapshot) totals() (map[SpaceID]Sum, error) {
 	})
 }
 
-// Close releases the history's files, but not the snapshot.
+// Close releases the history's files, but not the snapshot. It must be called once.
 func (d *Delta) Close() {
+	d.closeMergers()
+	d.snapshot.store.history.readers.Add(-1)
+}
+
+func (d *Delta) closeMergers() {
 	if d.changes != nil {
 		d.changes.close()
 		d.pairs.close()
@@ -109,7 +115,7 @@ func (p *deltaPage) put(key, value []byte, present bool) bool {
 // for that key or an earlier one, and the page ends where that does at the latest.
 func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) {
 	if goesOn := d.changes != nil && len(from) > 0 && bytes.Equal(from, d.next); !goesOn {
-		d.Close()
+		d.closeMergers()
 		d.changes, d.pairs = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange), d.snapshot.newMerger()
 	}
 	p := deltaPage{from: maxKey(from, savedKey), end: sharedRange.End, maxBytes: maxBytes, outline: outline.Pairs}
@@ -122,7 +128,7 @@ func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) 
 	var failure error
 	err := d.snapshot.read(func(it *pebble.Iterator) { failure = d.fill(it, &p) })
 	if err = cmp.Or(err, failure); err != nil {
-		d.Close()
+		d.closeMergers()
 		return Page{}, err
 	}
 	if p.Next == nil {

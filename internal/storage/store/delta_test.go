@@ -304,6 +304,23 @@ func TestAPowerCutDuringAnInstallLeavesOneCheckpointOrTheOther(t *testing.T) {
 	}
 }
 
+func TestTheHistoryStaysWhileADeltaIsRead(t *testing.T) {
+	w := newTwin(t)
+	w.run(t, 1, 0, 30, 10)
+	snapshot, err := w.Pin()
+	must(t, err)
+	delta, err := snapshot.Delta(10, nil)
+	must(t, err)
+	for _, oldest := range []uint64{0, 30} {
+		w.ForgetHistory(30)
+		if history, _ := w.History(); history[0] != oldest {
+			t.Fatalf("the history is %v, and should begin at %d", history, oldest)
+		} else if oldest == 0 {
+			delta.Close()
+		}
+	}
+}
+
 func TestTheHistoryKeepsWithinItsBytes(t *testing.T) {
 	w := newTwin(t)
 	w.history.maxBytes = 3 * leastIncrementBytes

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -37,6 +38,7 @@ type history struct {
 	mu       sync.Mutex
 	steps    []step
 	maxBytes int64
+	readers  atomic.Int32 // the deltas that are open
 }
 
 func (s *Store) stepPath(t step, file int) string {
@@ -110,6 +112,9 @@ func (s *Store) trimHistory(upTo uint64) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	first, room := len(h.steps), s.historyBudget()
+	if h.readers.Load() > 0 && upTo != allSteps { // a delta opens each file only when it gets there
+		upTo, room = 0, s.SpareBytes()
+	}
 	for ; first > 0 && h.steps[first-1].to > upTo; first-- {
 		for _, size := range h.steps[first-1].sizes {
 			room -= max(size, leastIncrementBytes)
