@@ -62,7 +62,8 @@ One group of three on a shared machine, a core for each replica, 60 to 70% busy,
 On the quiet machine, with groups of 7, the first row's build gave `peak-return-leader` longest waits of 0.92 and 2.7 s, and `peak-faults` 1.4 s, with no call refused.
 
 With 1.1 GiB in four services and 30 MB of writes a second, the first try failed after 120 MiB: a new checkpoint had pushed the oldest tables out of the sender's history.
-The follower replayed the log, as it should. The history now stays while a delta is read, unless the disk is low.
+The follower replayed the log, as it should. The history now stays while a delta is read, unless the disk is low. In the second try the history fell short just before the offer,
+and all 1.2 GiB came whole, in 10 s. The sender now looks again when its checkpoint is written. At that rate of writes the history covers only about 8 s.
 
 ## When a follower asks
 

@@ -57,10 +57,11 @@ func (s *Sender) Refuse(from grid.NodeID, m Message) {
 
 // Asked takes an ask, which the receiver repeats until it has an offer.
 func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
-	if c := s.session; c != nil && c.peer == from && c.nonce != m.nonce {
+	worthIt := s.worthSending(m, facts) // the checkpoint that is awaited may have shortened the history
+	if c := s.session; c != nil && c.peer == from && (c.nonce != m.nonce || c.snapshot == nil && !worthIt) {
 		s.Close()
 	}
-	if s.session == nil {
+	if s.session == nil && worthIt {
 		s.begin(from, m, facts)
 	}
 	c := s.session
@@ -80,12 +81,14 @@ func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
 	}
 }
 
-func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
+// worthSending is false of a large state whose changes are not known.
+func (s *Sender) worthSending(m Message, facts Facts) bool {
 	ask, _ := m.Ask()
 	history, err := s.Store.History()
-	if err != nil || commonStart(history, ask.oldest, ask.saved) == 0 && facts.StateBytes > ask.wholeBytes {
-		return
-	}
+	return err == nil && (commonStart(history, ask.oldest, ask.saved) != 0 || facts.StateBytes <= ask.wholeBytes)
+}
+
+func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
 	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index}
 	s.NeedCheckpoint(facts.Index)
 	s.expireLater(s.session)
