@@ -30,16 +30,19 @@ In the simulation a group of five had a call every 20 ms for 300 s. Its leader w
 | one in 10 s | 2 ms | 0 | 1 | 1 |
 | either of those | 100 ms | 0 | 0 | 0 |
 
-The wrong guess was that 8 s of memory would do. Stalls that came further apart each cost an election. So a silence of over 90 ms that ends after all now counts for ten minutes.
+The last column is the final build's. The wrong guess was that 8 s of memory would do. Stalls that came further apart each cost an election. So a silence of over 90 ms that ends after all now counts for ten minutes.
 **The first such stall after a calm still costs one election,** which it didn't before: nothing tells it from a death.
 
-With real processes, a grid of each build ran at the same time on four shared cores, for 150 s, beside builds and tests. Groups had three replicas. The new build had no memory of false alarms yet.
+With real processes, a grid of each build ran at the same time on four shared cores, for 150 s, beside builds and tests. Groups had three replicas. Except in the last row, the new build had no memory of false alarms yet.
 
 | | elections: before; after | hand-overs: before; after |
 |---|---|---|
 | 4 groups | 0; 0 | 0; 0 |
 | 4 groups, and 100 busy loops for 2 s in each 15 | 1; 1 | 0; 0 |
 | 7 groups, and 150 such loops | 2; 2 | 3; 1 |
+| the same for 130 s, with the final build | 4; 2 | 1; 2 |
+
+In the last two rows the longest waits were 1.2 and 1.0 s before, and 1.4 and 2.1 s after. Those were not traced.
 
 Another wrong guess was that any delay should lengthen the timeout. A replica that had been paused for a second then gave its next leader the longest. In a story whose leaders are paused in turn
 under a flood, the backlog took about 6 s to end, where it had taken 3. A delay that no timeout would have outlasted now counts as an outage.
