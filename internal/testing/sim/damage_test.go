@@ -104,12 +104,13 @@ func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 	t.Parallel()
 	for phase, hold := range holds {
 		for when, harm := range harms {
-			for how, bytes := range map[string]int{"through the log": 30 << 10, "in one round": 300 << 10, "in rounds": 600 << 10} {
-				if how == "through the log" && (phase == "copying" || phase == "following") {
-					continue // its copy arrives with the first of the source's writes
+			for how, bytes := range map[string]int{"tiny": 30 << 10, "in one round": 300 << 10, "in rounds": 600 << 10} {
+				if how == "tiny" && (phase == "copying" || phase == "following") {
+					continue // its copy is complete before it can be held
 				}
 				shape := calm(2, 7)
 				shape.limits = func(l *limits.Set) {
+					l.Move.SmallBytes.Set(1)
 					l.Move.RoundsAboveBytes.Set(400 << 10)
 					l.Transfer.RememberVerifiedBytes.Set(1)
 				}
@@ -123,6 +124,38 @@ func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// A service that comes through the log is in the group's own tables, so a checkpoint has all of it.
+func TestAServiceThatComesThroughTheLogHasNoCopyToLose(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []string{"checked and paused", "frozen"} {
+		t.Run(phase, func(t *testing.T) {
+			shape := calm(2, 3)
+			shape.tuning = func() replica.Tuning {
+				t := smallTuning()
+				t.CheckpointAge = time.Second
+				return t
+			}
+			scenario(t, shape, func(s *simulation) {
+				mover := s.deployOn(0)[0]
+				s.fill(mover, 30<<10)
+				s.awaitCalls()
+				id, release := holds[phase](s, mover)
+				s.pass(1200 * time.Millisecond)
+				for _, m := range s.groups[1].members {
+					s.expect(!m.disk.HasCopy(id), "%v has a copy", m.id)
+					m.kill()
+					s.After(0, m.start)
+				}
+				s.pass(500 * time.Millisecond)
+				release()
+				s.expectDone(id)
+				s.expectServed(mover, testservice.Task{Keys: 50, Writes: 1, Scan: true}, 5*time.Second)
+				s.expect(s.reached["event: catch-up begun"] == 0, "a state was rebuilt")
+			})
+		})
 	}
 }
 
