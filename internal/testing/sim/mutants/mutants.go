@@ -210,14 +210,14 @@ var mutants = []mutant{
 		"",
 	}}},
 	{"leave-copies-out-of-a-checkpoint", []edit{{
-		"internal/statemachine/host/held.go",
-		"c.ended), c.waiting.messages)",
-		"c.ended), nil)",
+		"internal/statemachine/host/save_moves.go",
+		"Waiting: c.waiting.messages}",
+		"Waiting: nil}",
 	}}},
 	{"leave-originals-out-of-a-checkpoint", []edit{{
-		"internal/statemachine/host/save.go",
-		"AppendMessages(b, d.copied.messages)",
-		"AppendMessages(b, nil)",
+		"internal/statemachine/host/save_moves.go",
+		"Copied: d.copied.messages,",
+		"Copied: nil,",
 	}}},
 	{"never-end-the-copies", []edit{{
 		"internal/statemachine/host/held.go",
