@@ -68,3 +68,5 @@ An entry that carries a seal runs no handlers, since a frozen service waits for 
 **Tried, and taken out: the seal in the entry that freezes,** if the registry had answered in the last 20 ms. With both, the median freeze of `peak-freeze` fell from 16.3, 19.1 and 18.9 ms to 13.4, 12.9 and 12.7 on the quiet machine, and
 the stall was 44, 46 and 92 ms against 67, 130 and 58. The two were not timed apart. But `TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself` failed: a registry that goes down in those 20 ms strands a service that
 [would have thawed by itself](bugs/P11-a-frozen-service-and-a-silent-registry.md). A way to have both, which was not built: ask the registry once the copy is verified, while the service still runs, and freeze and seal in the entry that brings its answer.
+
+A model that tested that build found more: 3 of 38 wide seeds stopped for good. A late replica fetches up to the index after the last batch (`fetchAnew`), and a seal in the entry that freezes never reaches that. Any second attempt must mend this first.
