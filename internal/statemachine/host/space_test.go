@@ -220,6 +220,19 @@ func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) 
 	}
 }
 
+func TestTheOldCopyOfAServiceThatWentThroughTheLogIsKeptOnlyUntilItsRelease(t *testing.T) {
+	const unstable, released = 1, 2
+	g := newBench(t)
+	for _, move := range []grid.MoveID{unstable, released} {
+		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), freeAt: grid.Never}
+	}
+	g.host.onRelease(&control.Release{Move: released})
+	g.grant(diskspace.KeptLog, 1<<20)
+	if g.wait(time.Second); g.host.oldCopies[unstable] == nil || g.host.oldCopies[released] != nil {
+		t.Errorf("it keeps %v", g.host.oldCopies)
+	}
+}
+
 func TestAModuleIsStoredOnlyIfServicesMayGrowByAsMuchAndIsFreedOnRequest(t *testing.T) {
 	g := newBench(t)
 	send := func(fill byte) (hash moduleHash) {
