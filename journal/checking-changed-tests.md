@@ -530,3 +530,19 @@ A ticket whose client is silent now ends after 10 minutes, not 2. So a test that
 | A restore on a machine with a slow clock is tested only with no word for the clocks | Yes. With that word, D93 rests on it | |
 | Tests of the bridge and `--via` | Yes. Kills at each step and a crash before the rollout are still tested, from 4810e2f4 | |
 | Lineages, past timers, plans, eras in the router and the clients' models, the autopilot's pauses | As strict, or stricter | |
+
+## Tables, deltas, the budget, leaders and small moves
+
+A model that tested catch-ups and had written none of the code read the tests that these five changes had changed or deleted since `fe3362ad`.
+
+| change | as strict as its new rule? | now |
+|---|---|---|
+| The two tests of the registry's slowdown are deleted | **No.** The governor has tests, but none showed that its share reaches the registry, or that moves start slowly | `TestTheRegistryIsToldToSlowMovesDownWhileTheyDelayCalls` fails if the entry says 0, or if work starts with all of its room |
+| The test of old copies on a low disk has only copies that were pulled | For those, yes. None showed that one which went through the log is kept until its release, and no longer | There is one, and it fails if such a copy lingers |
+| The tests of a copy's rate, of a backup's pace and of its waits are deleted | Yes. Their cases are in `budget`, `pace_test.go`, `rest_test.go` and `share_test.go`. The test of a delayed backup now has three replicas in one process and made-up waits, so no test of it has real processes | |
+| The simulation's `Move.SmallBytes` is 48 KiB unless a seed draws it | Yes. With the default its services would have no bulk copy to test. Seeds often draw a larger one | |
+| Tests of damaged, refused and duplicated copies force a bulk copy | Yes. A service that comes through the log has no copy, and has its own tests | |
+| The scheduler's cases on the age of a batch are deleted, and a later order no longer waits | Yes. The first rule is gone, and the second has four cases | |
+| A rest across a power cut has an entry just before the cut | Yes. Its limit is the same. The longer rest of an idle group is as designed | |
+| The stories of an hour's outage first let 2 s pass | Yes, for a gateway that has heard its group. The other case is S1003 | |
+| Stuck replicas are held by a rerun, not an image; background turns; two mutants' anchors; the tests of S2000 | As strict, or stricter | |
