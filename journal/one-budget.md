@@ -60,6 +60,18 @@ An order that outlasts the traffic shares its end with the reading back of all v
 **A nearly idle group.** With small services in the log, the governor held a drain at its floor: 300 moves a second beside 2,000 calls a second, and 1,500 without those. Any such work makes an entry of 1 ms several times as long.
 A group that keeps up now admits moves with at least half the square of its room. `drain-tiny` with groups of one replica, on four cores of a busy machine, then took 6.9 s, with a stall of 59 ms (one run).
 
+**The last build,** which also has small services in the log. One run each on the quiet machine.
+
+| | the order, s | longest wait, ms | bystanders' p99 |
+|---|---|---|---|
+| `busy-order` | 22.6; the urgent one 0.9 | 291 | 7.5× |
+| that, with each lane charged for itself, and without the floor for idle groups | 22.0; 1.1 | 215 | 4.2× |
+| `busy-gigabyte` | 20.7 | 183, with flushes of 30 to 75 ms | 2.6× |
+| `drain-tiny` | 11.3 | 137 | |
+| `drain-small` | 5.3 | 131 | |
+
+So those two changes gained `busy-order` nothing, and may cost its bystanders. `busy-gigabyte` is worse than with 4810e2f4. Its slow flushes came only after copies got 2 MiB in flight to the disk, but that was not tested as the cause.
+
 ## What is left
 
 - `busy-order` misses its targets for the stall, the bystanders and the large order. Its longest waits are single pauses of 40 to 70 ms, in which a leader's threads wait for their core. They came at any share, and were not traced.
