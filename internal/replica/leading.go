@@ -31,6 +31,7 @@ func (a *applier) completeLoad(report *control.Report, leading *control.Leading)
 	load.Leading = leading
 	load.Totals = &control.ApplyTotals{Replica: uint32(a.r.cfg.Self.Index), ElapsedNanos: int64(a.r.world.Elapsed()), BusyNanos: int64(a.busy)}
 	if a.host != nil {
+		load.Totals.WorkNanos = int64(a.host.Work())
 		logged, period := a.host.Measured()
 		if load.Totals.LogBytes = logged; leading != nil {
 			leading.MeasuredNanos = min(leading.MeasuredNanos, int64(period))

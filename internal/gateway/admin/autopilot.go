@@ -39,7 +39,7 @@ func (s *Server) fly(ctx context.Context) {
 		}
 	})
 	for process.Sleep(ctx, lookWhileOff) {
-		for pilot := autopilot.New(s.source(ctx), s.cfg.Log); pilot.Step() && process.Sleep(ctx, autopilot.LookEvery); {
+		for pilot := autopilot.New(s.source(ctx), s.cfg.Log); pilot.Step() && pilot.Listen(); {
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/landscape"
+	"meridian/internal/gateway/router"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -57,6 +58,10 @@ func (c source) Order(o *request.Order) (*apiv1.OrderResponse, error) {
 	response := new(apiv1.OrderResponse)
 	return response, c.s.submit(c.ctx, &request.Command{Kind: &request.Command_Order{Order: o}}, response, commandTimeout)
 }
+
+func (c source) LongWaits() grid.GroupSet { return c.s.cfg.Router.LongWaits() }
+
+func (c source) ExpectRelief(expected router.Relief) { c.s.cfg.Router.ExpectRelief(expected) }
 
 func (c source) Leaders(groups []*apiv1.Group) []grid.Leadership {
 	return inParallel(groups, func(g *apiv1.Group) grid.Leadership {

@@ -1,5 +1,5 @@
-// Package autopilot is what a gateway does unasked: it relieves groups (this file), stages what a surge would have to move
-// (staging.go), and spreads the leaders (leaders.go). Package balance makes the plans.
+// Package autopilot is what a gateway does unasked: it relieves groups (this file), if it can before any call is refused (surges.go),
+// stages what a surge would have to move (staging.go), and spreads the leaders (leaders.go). Package balance makes the plans.
 //
 // Every gateway has one, so none has to be elected. Each order names the last that its autopilot knew of, and the registry refuses
 // the second of two. The registry also keeps the budget and the forecasts, so an autopilot loses nothing when its gateway restarts.
@@ -17,11 +17,13 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/balance"
 	"meridian/internal/gateway/landscape"
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 )
 
-// LookEvery is the pause between steps.
+// LookEvery is the pause between steps, which Listen makes.
 const LookEvery = 200 * time.Millisecond
 
 const (
@@ -34,6 +36,9 @@ const (
 type Grid interface {
 	landscape.Source
 	Order(*request.Order) (*apiv1.OrderResponse, error)
+	// LongWaits and ExpectRelief are those of the gateway's router.
+	LongWaits() grid.GroupSet
+	ExpectRelief(router.Relief)
 }
 
 // A Pilot serves for as long as the autopilot is on. It is for one goroutine.
@@ -41,8 +46,11 @@ type Pilot struct {
 	grid    Grid
 	reader  landscape.Reader
 	log     *slog.Logger
+	survey  *request.Survey // of the last step
 	watches map[uint32]*watch
-	staging staging
+	// unhelpedAt is when a plan last failed to end a group's overload quickly. It outlasts the group's watch.
+	unhelpedAt map[uint32]time.Duration
+	staging    staging
 }
 
 // A watch is what a Pilot remembers of one group.
@@ -51,13 +59,15 @@ type watch struct {
 	baseline   *control.Load // with all services, from when the group was first found pressed
 	failedAt   time.Duration // to relieve it
 	retryAfter time.Duration
+	backlog    int64 // at the last look
+	tended     bool  // it may need relief, or is getting some
 }
 
 // New returns a Pilot that has seen nothing.
 func New(grid Grid, log *slog.Logger) *Pilot {
 	return &Pilot{
 		grid: grid, reader: landscape.Reader{Source: grid, Seen: landscape.Looks{}}, log: log,
-		watches: map[uint32]*watch{}, staging: staging{at: grid.Elapsed()},
+		watches: map[uint32]*watch{}, unhelpedAt: map[uint32]time.Duration{}, staging: staging{at: grid.Elapsed()},
 	}
 }
 
@@ -65,9 +75,12 @@ func New(grid Grid, log *slog.Logger) *Pilot {
 func (p *Pilot) Step() bool {
 	survey, err := p.grid.Survey(false)
 	if err != nil || !survey.Autopilot.GetOn() {
+		p.grid.ExpectRelief(router.Relief{})
 		return false
 	}
+	p.survey = survey
 	needy, warm := p.look(survey)
+	p.announce()
 	if len(needy) == 0 {
 		p.mayStage(survey, warm)
 		return true
@@ -83,12 +96,15 @@ func (p *Pilot) Step() bool {
 	for _, id := range needy {
 		p.watches[id].restart(p.grid.Elapsed(), slices.Contains(relieved, id))
 	}
+	p.announce()
 	return true
 }
 
+func (w *watch) pauses(now time.Duration) bool { return now < w.failedAt+w.retryAfter }
+
 // restart follows a try at relieving the group. The first failure costs no pause: the loads of a surge's first half second are rough.
 func (w *watch) restart(now time.Duration, relieved bool) {
-	next := watch{}
+	next := watch{backlog: w.backlog, tended: true}
 	if !relieved {
 		next.failedAt = now
 		if w.failedAt != 0 && now-w.failedAt < 3*longestRetry {
@@ -101,7 +117,8 @@ func (w *watch) restart(now time.Duration, relieved bool) {
 // look returns the groups that need relief, and those that may soon.
 func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
 	loads := p.grid.Loads(landscape.Glances(survey.Groups, landscape.Glance))
-	refused, hot, now := p.grid.Held().TurnedAway(loads), survey.Autopilot.Hot, p.grid.Elapsed()
+	held := p.grid.Held()
+	refused, hot, now := held.TurnedAway(loads), survey.Autopilot.Hot, p.grid.Elapsed()
 	var suspects []uint32
 	for i, g := range survey.Groups {
 		id, load := g.Group, loads[i]
@@ -116,8 +133,10 @@ func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
 		if p.watches[id] == nil || cooling {
 			p.watches[id] = new(watch)
 		}
-		switch w := p.watches[id]; {
-		case cooling || now < w.failedAt+w.retryAfter:
+		w := p.watches[id]
+		w.backlog, w.tended = held.Backlog(id, load), cooling || reading.Lately > hot
+		switch {
+		case cooling || w.pauses(now):
 		case w.Look(now, reading, hot):
 			needy = append(needy, id)
 		case !w.Pressed():
@@ -137,14 +156,32 @@ func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
 
 // Relieve plans and gives one order for some groups, and returns those that it takes services from. Each comes with a reading of all
 // its services from when its trouble began, or nil. lastOrder is the autopilot's last from before that trouble was seen.
-//
-// Step calls it for what it has found by looking. Whoever learns of an overload sooner may call it between steps.
 func (p *Pilot) Relieve(baselines map[uint32]*control.Load, lastOrder uint64) (relieved []uint32, err error) {
-	land, err := p.read(func(group uint32) bool { _, named := baselines[group]; return named }, baselines)
+	land, plan, err := p.plan(baselines)
 	if err != nil {
 		return nil, err
 	}
+	return p.order(land, plan, lastOrder)
+}
+
+// plan also notes which of the groups it can't help in time.
+func (p *Pilot) plan(baselines map[uint32]*control.Load) (*landscape.Landscape, balance.Plan, error) {
+	land, err := p.read(func(group uint32) bool { _, named := baselines[group]; return named }, baselines)
+	if err != nil {
+		return nil, balance.Plan{}, err
+	}
 	plan := land.Grid.Rebalance(limitsOf(land.Survey.Autopilot))
+	for id := range baselines {
+		if land.Grid.SoonKeepsUp(id, plan.Moves) {
+			delete(p.unhelpedAt, id)
+		} else {
+			p.unhelpedAt[id] = p.grid.Elapsed()
+		}
+	}
+	return land, plan, nil
+}
+
+func (p *Pilot) order(land *landscape.Landscape, plan balance.Plan, lastOrder uint64) (relieved []uint32, err error) {
 	if len(plan.Moves) == 0 {
 		return nil, errors.New(strings.Join(plan.Notes, "; "))
 	}

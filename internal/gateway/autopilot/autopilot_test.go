@@ -8,7 +8,9 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/landscape"
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -18,11 +20,16 @@ type steadyGrid struct {
 	now    time.Duration
 	plans  int
 	orders []*request.Order
+	relief router.Relief
+	off    bool
 }
 
 func (g *steadyGrid) Now() time.Time         { return time.Unix(0, int64(g.now)) }
 func (g *steadyGrid) Elapsed() time.Duration { return g.now }
 func (g *steadyGrid) Held() landscape.Held   { return landscape.Held{} }
+
+func (g *steadyGrid) LongWaits() grid.GroupSet     { return 0 }
+func (g *steadyGrid) ExpectRelief(r router.Relief) { g.relief = r }
 
 func (g *steadyGrid) Sleep(d time.Duration) bool {
 	g.now += max(d, 0)
@@ -37,7 +44,7 @@ func (g *steadyGrid) Survey(services bool) (*request.Survey, error) {
 	if services {
 		g.plans++
 	}
-	survey := &request.Survey{Autopilot: &apiv1.Autopilot{On: true, Hot: 0.75, MovesPerHour: 10}}
+	survey := &request.Survey{Autopilot: &apiv1.Autopilot{On: !g.off, Hot: 0.75, MovesPerHour: 10}}
 	for id := range g.loads {
 		survey.Groups = append(survey.Groups, &apiv1.Group{Group: uint32(id)})
 	}
@@ -83,4 +90,22 @@ func TestAGroupThatCannotBeRelievedIsTriedLessOften(t *testing.T) {
 	if g.plans < 20 || g.plans > 60 { // it would be 100 with no pause
 		t.Errorf("it has planned %d times in a minute", g.plans)
 	}
+}
+
+func TestCallsWaitOnlyForGroupsThatMayBeRelieved(t *testing.T) {
+	g := &steadyGrid{loads: [][]float64{{1}, {0.5, 0.5}, nil}, now: time.Minute}
+	p := New(g, slog.New(slog.DiscardHandler))
+	expect := func(when, want string) {
+		if got := fmt.Sprint(g.relief.Groups); got != want {
+			t.Errorf("%s it expects to relieve %s, want %s", when, got, want)
+		}
+	}
+	p.Step()
+	expect("before a plan", "[0 1]")
+	for len(g.orders) == 0 && p.Listen() && p.Step() {
+	}
+	expect("after a plan", "[1]")
+	g.off = true
+	p.Step()
+	expect("when it is off", "[]")
 }

@@ -1,6 +1,10 @@
 package balance
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // After returns the grid with the totals that it would have after the moves.
 func (g Grid) After(moves []Move) Grid {
@@ -19,6 +23,22 @@ func (g Grid) After(moves []Move) Grid {
 		}
 	}
 	return after
+}
+
+// quickBytes is how much a group can give away in the second or so for which its callers can wait.
+const quickBytes = 2 * stageAboveBytes
+
+// SoonKeepsUp reports whether a group will keep up with its calls after those of the moves that have least to copy, and so end quickly.
+func (g Grid) SoonKeepsUp(group uint32, moves []Move) bool {
+	quick := slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return m.From != group || m.ToCopy() > stageAboveBytes })
+	slices.SortStableFunc(quick, func(a, b Move) int { return cmp.Compare(a.ToCopy(), b.ToCopy()) })
+	var bytes int64
+	quick = slices.DeleteFunc(quick, func(m Move) bool {
+		bytes += m.ToCopy()
+		return bytes > quickBytes
+	})
+	after := g.After(quick).Find(group)
+	return after != nil && after.Load() < saturated
 }
 
 // Warnings names each way in which a destination would serve the services badly.

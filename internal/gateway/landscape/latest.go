@@ -176,3 +176,12 @@ func (ls Looks) Add(now time.Duration, group uint32, load *control.Load) (last *
 	ls[group] = kept
 	return last
 }
+
+// Rates returns a group's over all of its looks, and whether those tell.
+func (ls Looks) Rates(group uint32) (Rates, bool) {
+	kept := ls[group]
+	if len(kept) == 0 {
+		return Rates{}, false
+	}
+	return RatesSince(kept[0].load, kept[len(kept)-1].load)
+}

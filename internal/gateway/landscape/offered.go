@@ -12,17 +12,22 @@ import (
 // Rates are a group's over some time.
 type Rates struct {
 	Busy float64
-	Log  int64 // bytes a second
+	Log  int64   // bytes a second
+	Work float64 // the share of the time that its handlers' fuel is priced at, or 0 if that isn't known
 }
 
 // RatesSince returns a group's rates between two readings. If they don't tell, it returns the group's own averages.
 func RatesSince(earlier, now *control.Load) (rates Rates, ok bool) {
 	a, b := earlier.GetTotals(), now.GetTotals()
 	if a == nil || b == nil || a.Replica != b.Replica || b.ElapsedNanos <= a.ElapsedNanos || b.BusyNanos < a.BusyNanos || b.LogBytes < a.LogBytes {
-		return Rates{now.GetBusy(), now.GetLogBytesPerSecond()}, false
+		return Rates{Busy: now.GetBusy(), Log: now.GetLogBytesPerSecond()}, false
 	}
 	nanos := float64(b.ElapsedNanos - a.ElapsedNanos)
-	return Rates{min(1, float64(b.BusyNanos-a.BusyNanos)/nanos), int64(1e9 * float64(b.LogBytes-a.LogBytes) / nanos)}, true
+	return Rates{
+		Busy: min(1, float64(b.BusyNanos-a.BusyNanos)/nanos),
+		Log:  int64(1e9 * float64(b.LogBytes-a.LogBytes) / nanos),
+		Work: max(0, float64(b.WorkNanos-a.WorkNanos)/nanos),
+	}, true
 }
 
 // Load returns the level of the rate that is nearer to running out, by the capacity that a reading gives.
@@ -33,7 +38,7 @@ func (r Rates) Load(of *control.Load) float64 {
 
 // LoadOf returns that level by a reading's own averages.
 func LoadOf(load *control.Load) float64 {
-	return Rates{load.GetBusy(), load.GetLogBytesPerSecond()}.Load(load)
+	return Rates{Busy: load.GetBusy(), Log: load.GetLogBytesPerSecond()}.Load(load)
 }
 
 // countWaiting adds the calls that gateways hold. A group sees no more than 100 ms of a surge of clients' calls.
@@ -48,6 +53,17 @@ func (h Held) countWaiting(load *control.Load) {
 	for _, s := range load.GetTop() {
 		s.Waiting += held[s.Service]
 	}
+}
+
+// Backlog returns how many calls wait for a group: in it, and at the gateways.
+func (h Held) Backlog(group uint32, load *control.Load) int64 {
+	calls := load.GetWaiting()
+	for _, b := range h.Backlogs {
+		if uint32(b.Owner) == group {
+			calls += int64(b.Held * max(1, h.Gateways))
+		}
+	}
+	return calls
 }
 
 // A service with fewer calls than quietCalls between two readings, and less than quietShare of a rate, may have had them by chance.

@@ -25,6 +25,7 @@ type admitter struct {
 	tenants   map[string]*tenant
 	watched   []*groupQueue // all that are not calm
 	sampledAt time.Duration
+	relief    relief
 
 	overloaded atomic.Pointer[map[grid.GroupID]float64] // for other goroutines
 }
@@ -51,6 +52,7 @@ type groupQueue struct {
 	sample     admission.Sample // Waiting is always up to date; the rest is of the interval so far
 	refusedAt  time.Duration    // the end of the last interval that had a refusal, or 0
 	drainedAt  time.Duration    // when the calls that the last handler has sent there should have begun
+	overdue    bool             // see markOverdue
 	watched    bool
 }
 
@@ -134,6 +136,7 @@ func (a *admitter) noteDelay(q *groupQueue, kind uint8, delay time.Duration) {
 	if a.limits.DelayTarget.Exceeded(delay) {
 		q.sample.Delay = max(q.sample.Delay, delay)
 		q.sample.Waits[kind] += delay.Seconds()
+		a.relief.noteLongWait(q.group)
 		a.watch(q)
 	}
 }
@@ -221,6 +224,7 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 		if s.Waiting > 0 && s.Delay == 0 { // most intervals bring no news of a queue of slow calls
 			s.Delay = max(0, q.drainedAt-now)
 		}
+		s.Spared = a.spares(q, now, s.Delay)
 		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
 			q.refusedAt = now
 		}

@@ -249,6 +249,7 @@ func (r *Router) sampleQueues() {
 	if !r.limits.SampleEvery.Reached(r.now - r.admitter.sampledAt) {
 		return
 	}
+	r.tracker.markOverdue()
 	for _, tenant := range r.admitter.sample(r.now) {
 		r.tracker.askBack(tenant)
 		r.warnGateways(grid.FrameOverload, tenant)

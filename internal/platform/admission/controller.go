@@ -17,6 +17,9 @@ import "time"
 // served all along at a rate that it has shown to be possible. No cause of slowness needs a rule of its own. That while begins
 // anew whenever it is below its peak with a delay of under half of the tolerance, since a nearly full queue may be long for hours.
 //
+// The verdict is put off while its owner expects more capacity soon (Sample.Spared). If that ends with the queue still at its
+// peak, the verdict comes at once.
+//
 // The overload lasts until little or nothing has had to be refused for a while. A nearly full queue is long by chance now and then, so
 // it would otherwise go on refusing a load that it had carried before. The zero value is a calm queue.
 type Controller struct {
@@ -26,6 +29,7 @@ type Controller struct {
 	refusedAt time.Duration
 	waryUntil time.Duration
 	warned    bool // since the last sample
+	putOff    bool // it would have been found overloaded at its peak, had it not been spared
 
 	talliedAt time.Duration // in an overload, when Tally was last 0
 	tally     Tally
@@ -55,6 +59,7 @@ type Sample struct {
 	Waits   [Kinds]float64 // the sum of the long delays that were expected for each kind, in seconds
 	Waiting int            // items that are known to be in the queue
 	Refused bool           // some work was, in the interval
+	Spared  bool           // relief is expected in time, so no overload begins
 	Tally
 	// Load is that of the same senders, in all queues. If Waiting rises and Open doesn't, then a backlog is only passing from
 	// one queue to another.
@@ -123,8 +128,10 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 	case c.state == Calm:
 		c.state, c.first, c.firstAt = Long, s.Load, now
 		c.countFrom(now, s)
-	case c.keepsGrowing(now, s, p) || c.stands(now, s, p):
-		c.Declare(now)
+	case c.keepsGrowing(now, s, p) || c.stands(now, s, p) || c.putOff && s.Waiting >= c.peak.Waiting:
+		if c.putOff = s.Spared; !s.Spared {
+			c.Declare(now)
+		}
 	case 2*s.Delay <= p.Tolerance && s.Waiting < c.peak.Waiting:
 		c.first, c.firstAt = s.Load, now
 	}
@@ -141,7 +148,7 @@ func (c *Controller) refusesLittle(now time.Duration, s Sample, p *Policy) bool 
 }
 
 func (c *Controller) countFrom(now time.Duration, s Sample) {
-	c.peak, c.peakAt, c.rises, c.floor = s, now, 0, s.Waiting
+	c.peak, c.peakAt, c.rises, c.floor, c.putOff = s, now, 0, s.Waiting, false
 }
 
 func (c *Controller) keepsGrowing(now time.Duration, s Sample, p *Policy) bool {

@@ -247,3 +247,23 @@ func TestACapLeavesRoomForWhatItsQueueServes(t *testing.T) {
 		t.Errorf("the cap is %d", c.Open)
 	}
 }
+
+func TestAQueueThatWasSparedIsOverloadedAtOnceUnlessItHasShrunk(t *testing.T) {
+	const sparedFor = 3.05 // seconds, by when a new peak is several intervals away
+	for name, c := range map[string]struct {
+		seconds func(t float64) float64
+		want    time.Duration
+	}{
+		"no relief": {func(t float64) float64 { return t }, 3100 * time.Millisecond},
+		"relieved":  {func(t float64) float64 { return min(t, 3-t/2) }, 0},
+	} {
+		got := overloadedAfter(new(Controller), func(t float64) Sample {
+			s := backlog(t, c.seconds(t))
+			s.Spared = t < sparedFor
+			return s
+		})
+		if got != c.want {
+			t.Errorf("%s: overloaded after %v, want %v", name, got, c.want)
+		}
+	}
+}

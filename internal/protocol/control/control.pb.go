@@ -6967,6 +6967,7 @@ type ApplyTotals struct {
 	ElapsedNanos  int64                  `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
 	BusyNanos     int64                  `protobuf:"varint,3,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`
 	LogBytes      int64                  `protobuf:"varint,4,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	WorkNanos     int64                  `protobuf:"varint,5,opt,name=work_nanos,json=workNanos,proto3" json:"work_nanos,omitempty"` // by the prices of the handlers' fuel, so it doesn't depend on the machine's speed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7025,6 +7026,13 @@ func (x *ApplyTotals) GetBusyNanos() int64 {
 func (x *ApplyTotals) GetLogBytes() int64 {
 	if x != nil {
 		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *ApplyTotals) GetWorkNanos() int64 {
+	if x != nil {
+		return x.WorkNanos
 	}
 	return 0
 }
@@ -8556,13 +8564,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12!\n" +
 	"\fcommit_nanos\x18\x02 \x01(\x03R\vcommitNanos\x12!\n" +
 	"\flog_capacity\x18\x03 \x01(\x03R\vlogCapacity\x12%\n" +
-	"\x0emeasured_nanos\x18\x04 \x01(\x03R\rmeasuredNanos\"\x88\x01\n" +
+	"\x0emeasured_nanos\x18\x04 \x01(\x03R\rmeasuredNanos\"\xa7\x01\n" +
 	"\vApplyTotals\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x1d\n" +
 	"\n" +
 	"busy_nanos\x18\x03 \x01(\x03R\tbusyNanos\x12\x1b\n" +
-	"\tlog_bytes\x18\x04 \x01(\x03R\blogBytes\"\xeb\x01\n" +
+	"\tlog_bytes\x18\x04 \x01(\x03R\blogBytes\x12\x1d\n" +
+	"\n" +
+	"work_nanos\x18\x05 \x01(\x03R\tworkNanos\"\xeb\x01\n" +
 	"\n" +
 	"ModuleLoad\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +

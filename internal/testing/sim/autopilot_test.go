@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"testing"
@@ -26,7 +28,11 @@ import (
 type cockpit struct {
 	s *simulation
 	g *gateway
+	// pass lets time go by. In a flight, the other gateways' autopilots run meanwhile.
+	pass func(time.Duration)
 }
+
+func (s *simulation) cockpit(gateway int) cockpit { return cockpit{s, s.gateways[gateway], s.pass} }
 
 // waitFor passes time until a gateway has called done n times, or the timeout is over.
 func (c cockpit) waitFor(n int, timeout time.Duration, begin func(i int, done func())) {
@@ -35,7 +41,7 @@ func (c cockpit) waitFor(n int, timeout time.Duration, begin func(i int, done fu
 		begin(i, func() { open-- })
 	}
 	for end := c.s.Now() + timeout + time.Second; open > 0 && c.s.Now() < end; {
-		c.s.pass(500 * time.Microsecond)
+		c.pass(500 * time.Microsecond)
 	}
 }
 
@@ -56,9 +62,11 @@ func (c cockpit) query(q *request.Query, body proto.Message) error {
 func (c cockpit) Now() time.Time                  { return c.g.router.Now() }
 func (c cockpit) Elapsed() time.Duration          { return c.s.Now() }
 func (c cockpit) Machine(node grid.NodeID) string { return "" }
+func (c cockpit) LongWaits() grid.GroupSet        { return c.g.router.LongWaits() }
+func (c cockpit) ExpectRelief(r router.Relief)    { c.g.router.ExpectRelief(r) }
 
 func (c cockpit) Sleep(d time.Duration) bool {
-	c.s.pass(max(d, 0))
+	c.pass(max(d, 0))
 	return true
 }
 
@@ -91,8 +99,9 @@ func (c cockpit) Held() landscape.Held {
 
 func (c cockpit) Order(o *request.Order) (response *apiv1.OrderResponse, err error) {
 	response, o.Request.Key = new(apiv1.OrderResponse), c.s.operator.key()
-	c.s.command(&request.Command{Kind: &request.Command_Order{Order: o}}, response, func(refusal error) { err = refusal })
-	c.s.await(waitLimit, c.s.operator.pending)
+	c.waitFor(1, waitLimit, func(_ int, done func()) {
+		c.s.command(&request.Command{Kind: &request.Command_Order{Order: o}}, response, func(refusal error) { err = refusal; done() })
+	})
 	c.s.operator.accepted = append(c.s.operator.accepted, response.Moves...)
 	return response, err
 }
@@ -150,14 +159,26 @@ func (s *simulation) fly(d time.Duration) map[string][]uint32 {
 	if *tell {
 		log = slog.Default()
 	}
-	var pilots []*autopilot.Pilot
-	for _, g := range s.gateways {
-		pilots = append(pilots, autopilot.New(cockpit{s, g}, log))
+	before, went, end := len(s.operator.accepted), map[string][]uint32{}, s.Now()+d
+	type flight struct {
+		resume func() (time.Duration, bool)
+		wakeAt time.Duration
 	}
-	before, went := len(s.operator.accepted), map[string][]uint32{}
-	for end := s.Now() + d; s.Now() < end; s.pass(autopilot.LookEvery) {
-		for _, p := range pilots {
-			p.Step()
+	var flights []*flight
+	for _, g := range s.gateways {
+		resume, _ := iter.Pull(func(sleepUntil func(time.Duration) bool) {
+			for p := autopilot.New(cockpit{s, g, func(d time.Duration) { sleepUntil(s.Now() + d) }}, log); s.Now() < end; p.Listen() {
+				p.Step()
+			}
+		})
+		flights = append(flights, &flight{resume, s.Now()})
+	}
+	for len(flights) > 0 {
+		next := slices.MinFunc(flights, func(a, b *flight) int { return cmp.Compare(a.wakeAt, b.wakeAt) })
+		s.pass(max(0, next.wakeAt-s.Now()))
+		var flying bool
+		if next.wakeAt, flying = next.resume(); !flying {
+			flights = slices.DeleteFunc(flights, func(f *flight) bool { return f == next })
 		}
 	}
 	for _, m := range s.operator.accepted[before:] {
@@ -168,7 +189,7 @@ func (s *simulation) fly(d time.Duration) map[string][]uint32 {
 
 func (s *simulation) expectLoadsBelow(most float64) {
 	for _, g := range s.groups {
-		load := landscape.LoadOf(cockpit{s, s.gateways[0]}.Loads([]landscape.Ask{{Group: uint32(g.id), Timeout: time.Second}})[0])
+		load := landscape.LoadOf(s.cockpit(0).Loads([]landscape.Ask{{Group: uint32(g.id), Timeout: time.Second}})[0])
 		s.expect(load < most, "group %d stays at %.2f", g.id, load)
 	}
 }
@@ -336,14 +357,14 @@ func TestLeadersThatHavePiledUpInAZoneAreSpread(t *testing.T) {
 		for _, index := range []int{1, 2} { // as a rolling restart may leave them
 			for _, g := range s.allGroups() {
 				if m := g.leader(); int(m.id.Index) == index {
-					cockpit{s, s.gateways[0]}.HandOver(uint32(g.id), &control.HandOver{Term: m.replica.Health().Term})
+					s.cockpit(0).HandOver(uint32(g.id), &control.HandOver{Term: m.replica.Health().Term})
 				}
 			}
 			s.pass(2 * time.Second)
 		}
 		s.expect(leaders() == "[6 0 0]", "the zones lead %s groups at first", leaders())
 		asked, log := s.reached["event: lead handed over on request"], slog.New(slog.DiscardHandler)
-		spreaders := []*autopilot.Spreader{autopilot.NewSpreader(cockpit{s, s.gateways[0]}, log), autopilot.NewSpreader(cockpit{s, s.gateways[1]}, log)}
+		spreaders := []*autopilot.Spreader{autopilot.NewSpreader(s.cockpit(0), log), autopilot.NewSpreader(s.cockpit(1), log)}
 		for range 8 {
 			s.pass(autopilot.SpreadEvery)
 			spreaders[0].Step()

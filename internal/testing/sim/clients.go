@@ -32,6 +32,7 @@ type session struct {
 	gateway  *gateway // that it tries first
 	began    grid.Time
 	skew     time.Duration // of its clock
+	patience time.Duration // the least timeout of an attempt
 	eras     router.EraSource
 	marksAll bool        // it marks all of its calls as in doubt
 	attempt  func(*call) // a scenario's own way to make and repeat attempts
@@ -136,7 +137,7 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 			s.attempt(c)
 		}
 	}
-	timeout := s.Between(500*time.Millisecond, 8*time.Second)
+	timeout := max(s.Between(500*time.Millisecond, 8*time.Second), from.patience)
 	body, hear := s.numberAttempt(c)
 	g.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
