@@ -10,6 +10,7 @@ package autopilot
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -170,15 +171,27 @@ func (p *Pilot) plan(baselines map[uint32]*control.Load) (*landscape.Landscape, 
 	if err != nil {
 		return nil, balance.Plan{}, err
 	}
-	plan := land.Grid.Rebalance(limitsOf(land.Survey.Autopilot))
-	for id := range baselines {
-		if land.Grid.SoonKeepsUp(id, plan.Moves) {
-			delete(p.unhelpedAt, id)
-		} else {
-			p.unhelpedAt[id] = p.grid.Elapsed()
+	groups, limits := slices.Sorted(maps.Keys(baselines)), limitsOf(land.Survey.Autopilot)
+	plan, unhelped := rebalance(land.Grid, groups, limits)
+	if len(unhelped) > 0 {
+		hopeful := land.Hopeful()
+		if other, fewer := rebalance(hopeful, groups, limits); len(fewer) < len(unhelped) {
+			land.Grid, plan, unhelped = hopeful, other, fewer
 		}
 	}
+	for _, id := range groups {
+		delete(p.unhelpedAt, id)
+	}
+	for _, id := range unhelped {
+		p.unhelpedAt[id] = p.grid.Elapsed()
+	}
 	return land, plan, nil
+}
+
+// rebalance also returns those of the groups that would not soon keep up.
+func rebalance(g balance.Grid, groups []uint32, limits balance.Limits) (plan balance.Plan, unhelped []uint32) {
+	plan = g.Rebalance(limits)
+	return plan, slices.DeleteFunc(slices.Clone(groups), func(id uint32) bool { return g.SoonKeepsUp(id, plan.Moves) })
 }
 
 func (p *Pilot) order(land *landscape.Landscape, plan balance.Plan, lastOrder uint64) (relieved []uint32, err error) {

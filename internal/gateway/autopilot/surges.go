@@ -109,7 +109,19 @@ func (p *Pilot) lookClosely(suspects []*suspect, surging map[uint32]*control.Loa
 	for i, load := range p.reader.Baselines(ids) {
 		risen[i].baseline = load
 	}
+	if len(risen) > 0 {
+		p.lookAround()
+	}
 	return unsure
+}
+
+// lookAround lets a plan see what the other groups have done since a surge began. It may have come from one of them.
+func (p *Pilot) lookAround() {
+	for i, load := range p.grid.Loads(landscape.Glances(p.survey.Groups, 2*followEvery)) {
+		if load != nil {
+			p.reader.Seen.Add(p.grid.Elapsed(), p.survey.Groups[i].Group, load)
+		}
+	}
 }
 
 // relieveEarly gives an order only if that would soon end a surge. A longer copy gains little by these tenths of a second, and

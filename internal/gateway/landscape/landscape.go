@@ -74,6 +74,8 @@ type Landscape struct {
 	Silent []uint32          // groups that are left out of Grid
 	// Mistaken are the groups that have just turned out slower than the autopilot took them to be.
 	Mistaken []*request.Slowness
+
+	fallen map[uint32]Rates // by how much a group's latest rates are below its averages
 }
 
 // Listed is what an order needs of a service, beyond what a plan does.
@@ -109,12 +111,15 @@ func (r Reader) Read(ofInterest func(group uint32) bool, baselines map[uint32]*c
 		}
 		listed += len(load.GetTop())
 	}
-	land, refused := &Landscape{Survey: survey, Listed: make(map[string]Listed, listed)}, held.TurnedAway(loads)
+	land, refused := &Landscape{Survey: survey, Listed: make(map[string]Listed, listed), fallen: map[uint32]Rates{}}, held.TurnedAway(loads)
 	var underWay []balance.Move
 	for i, g := range survey.Groups {
 		if loads[i] == nil {
 			land.Silent = append(land.Silent, g.Group)
 			continue
+		}
+		if !ofInterest(g.Group) && len(refused[g.Group]) == 0 {
+			land.fallen[g.Group] = r.Seen.fall(r.Elapsed(), g.Group, loads[i])
 		}
 		countOffered(loads[i], refused[g.Group])
 		underWay = append(underWay, land.add(g, loads[i], moving, r.Scoped)...)
@@ -126,6 +131,17 @@ func (r Reader) Read(ofInterest func(group uint32) bool, baselines map[uint32]*c
 	}
 	land.Grid = after
 	return land, nil
+}
+
+// Hopeful returns the grid as it is if the groups that have just had less to do stay so. Their averages need seconds to show that a hot
+// spot has left. But a lull looks the same, so this is only for an overload that would otherwise go on.
+func (land *Landscape) Hopeful() balance.Grid {
+	g := slices.Clone(land.Grid)
+	for i := range g {
+		fallen := land.fallen[g[i].ID]
+		g[i].Busy, g[i].Log.Used = max(0, g[i].Busy-fallen.Busy), max(0, g[i].Log.Used-fallen.Log)
+	}
+	return g
 }
 
 // Baselines reads all services of some groups, for a later Read. That of a group that doesn't answer is nil.

@@ -14,6 +14,7 @@ const (
 	averagesLag = 5 * time.Second // behind a move, by over 3% of its load
 	freshLook   = time.Second
 	briefLook   = 200 * time.Millisecond
+	leastLook   = 100 * time.Millisecond
 	noLoad      = 0.03             // of a group's capacity
 	avoidFor    = 10 * time.Minute // a group to which a move of the autopilot's has failed
 )
@@ -184,4 +185,15 @@ func (ls Looks) Rates(group uint32) (Rates, bool) {
 		return Rates{}, false
 	}
 	return RatesSince(kept[0].load, kept[len(kept)-1].load)
+}
+
+// fall returns by how much a group's rates are below the averages in a reading, since the last look that is old enough to tell.
+func (ls Looks) fall(now time.Duration, group uint32, load *control.Load) Rates {
+	for _, l := range slices.Backward(ls[group]) {
+		if now-l.at >= leastLook {
+			rates, _ := RatesSince(l.load, load)
+			return Rates{Busy: max(0, load.Busy-rates.Busy), Log: max(0, load.LogBytesPerSecond-rates.Log)}
+		}
+	}
+	return Rates{}
 }

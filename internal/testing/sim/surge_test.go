@@ -62,6 +62,20 @@ func TestASurgeIsCooledBeforeAnyCallIsRefused(t *testing.T) {
 	})
 }
 
+func TestAHotSpotIsCooledByTheGroupsThatItHasJustLeft(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		services, stop := s.warmGrid(12)
+		_, stop1 := s.heat(1, 2, 0.36)
+		_, stop2 := s.heat(2, 2, 0.36)
+		s.pass(4 * time.Second)
+		s.After(time.Second, func() { stop1(); stop2() })
+		u := s.surgeOn(services, 1.4, 3*time.Second)
+		s.fly(4 * time.Second)
+		s.expect(u.refused == 0, "%+v", *u)
+		stop()
+	})
+}
+
 func TestCallsWaitForReliefThatIsLateButNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		late    time.Duration
