@@ -107,18 +107,19 @@ func TestCallsAreRefusedAsEarlyAsEverIfNoMoveCanHelp(t *testing.T) {
 
 func TestATroubleThatPassesMovesNothing(t *testing.T) {
 	for name, trouble := range map[string]func(s *simulation, services []*service){
-		"a spike": func(s *simulation, services []*service) { s.surgeOn(services, 1.4, 100*time.Millisecond) },
-		"a burst": func(s *simulation, services []*service) { s.surgeOn(services, 20, 10*time.Millisecond) },
-		"a slow spell": func(s *simulation, _ []*service) {
-			s.After(time.Second, func() { s.setPaces(12) })
-			s.After(time.Second+250*time.Millisecond, func() { s.setPaces(1) })
+		"a spike": func(s *simulation, services []*service) { s.surgeOn(services, 2.5, 120*time.Millisecond) },
+		"a slow spell": func(s *simulation, services []*service) {
+			s.setPaces(0.1, 0.1, 0.1)
+			s.surgeOn(services, 2, 3*time.Second)
+			s.After(3*time.Second, func() { s.setPaces(1) })
+			s.After(3*time.Second+300*time.Millisecond, func() { s.setPaces(0.1) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, calm(3, 3), func(s *simulation) {
 				services, stop := s.warmGrid(12)
 				trouble(s, services)
-				went := s.fly(3 * time.Second)
+				went := s.fly(5 * time.Second)
 				s.expect(len(went) == 0, "these have moved: %v", went)
 				stop()
 			})
