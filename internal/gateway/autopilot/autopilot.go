@@ -128,14 +128,14 @@ func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
 		}
 		group := landscape.GroupOf(g, load)
 		lately, _ := landscape.RatesSince(p.reader.Seen.Add(now, id, load), load)
-		reading := balance.Reading{Busy: group.Load(), Lately: lately.Load(load), Waiting: load.Waiting, Refusing: len(refused[id]) > 0, Short: group.Short()}
+		reading := balance.Reading{Busy: group.Load(), Lately: lately.Load(load), Waiting: held.Backlog(id, load), Refusing: len(refused[id]) > 0, Short: group.Short()}
 		// What a group shows while its moves run says nothing of its load afterwards.
 		cooling := slices.Contains(survey.Cooling, id)
 		if p.watches[id] == nil || cooling {
 			p.watches[id] = new(watch)
 		}
 		w := p.watches[id]
-		w.backlog, w.tended = held.Backlog(id, load), cooling || reading.Lately > hot
+		w.backlog, w.tended = reading.Waiting, cooling || reading.Lately > hot
 		switch {
 		case cooling || w.pauses(now):
 		case w.Look(now, reading, hot):

@@ -47,9 +47,11 @@ func (s *spell) lasts(now time.Duration, found bool, least time.Duration) bool {
 func (w *Watch) Look(now time.Duration, r Reading, hot float64) bool {
 	backlogged, step := max(w.waiting, r.Waiting) >= minBacklog, w.waiting/20
 	piling, recovering := backlogged && r.Waiting > w.waiting+step, backlogged && r.Waiting < w.waiting-step
+	// A small backlog is too uneven to end a spell. But while it shrinks, the trouble may be over before a move could help.
+	shrinking := r.Waiting < w.waiting && !r.Refusing
 	w.waiting = r.Waiting
 	pressed := w.pressed.lasts(now, piling || r.Lately > hot && (r.Refusing || r.Lately >= flatOut && !recovering), pressedFor)
-	return w.hot.lasts(now, r.Short || r.Busy > hot && !recovering, hotFor) || pressed
+	return w.hot.lasts(now, r.Short || r.Busy > hot && !recovering, hotFor) || pressed && !shrinking
 }
 
 // Overloaded judges by one look whether a group fails to keep up.
