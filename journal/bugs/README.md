@@ -118,6 +118,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
 - [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
 - [S1571](S1571-a-slice-of-outcomes-does-not-fit.md): a slice of small outcomes doesn't fit a group whose disks free nothing.
+- [S2400](S2400-replicas-waited-for-each-others-copies.md): a group's replicas waited for each other's copies.
 - [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
 - [S1592](S1592-an-image-for-a-peer-starves-a-full-follower.md): an image for a peer starved a follower with a full disk.
 - [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.

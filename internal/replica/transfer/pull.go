@@ -69,6 +69,9 @@ func (l *pull) active() bool {
 	return !l.Done && !l.held && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
 }
 
+// keepsUp reports whether a copy is past its first round, and goes on only because its mirror has yet to start.
+func (l *pull) keepsUp() bool { return l.Near && l.Until == 0 && l.at.Since != 0 && !l.Copy.Staged }
+
 // until returns the index that ends the copy, once a round has reached it.
 func (l *pull) until() uint64 {
 	if l.Copy.Move != 0 && l.Until == 0 {

@@ -253,8 +253,9 @@ func (p *Puller) full(taken places) bool {
 }
 
 // takesPlace reports whether a copy may keep others waiting. One that is stuck, held back or resting doesn't.
+// Nor does one that only keeps up: its mirror waits for our peers, whose places may be taken by the copies that wait here.
 func (p *Puller) takesPlace(l *pull, now time.Duration) bool {
-	return l.refusals < p.Replicas && l.BytesPerSecond == 0 && (!l.Copy.Staged || l.dueAt <= now)
+	return l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.keepsUp() && (!l.Copy.Staged || l.dueAt <= now)
 }
 
 // fetch asks for as many more pages as a copy may have now, if any.

@@ -134,3 +134,24 @@ func TestStagedPagesThatComeTogetherShareARunAndAReport(t *testing.T) {
 		}
 	}
 }
+
+// S2400. A mirror starts once a majority is near. Replicas that began with different copies would wait for each other.
+func TestCopiesThatWaitForTheirMirrorsLeaveTheirPlacesToOthers(t *testing.T) {
+	const copies = 10
+	p, w := pullerOf(t, copies, host.Copy{Bytes: 100 << 20})
+	p.Cached, p.Accounted = func() {}, func(Account) {}
+	near := 0
+	p.Progressed = func(all []Status) { near = len(slices.DeleteFunc(all, func(s Status) bool { return !s.Near })) }
+	key, value := []byte("k"), []byte("v")
+	for range copies {
+		for _, l := range slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return l.inFlight == 0 }) {
+			only := page{nonce: l.nonce, askedAt: w.now, total: store.SumOf(key, value), Page: store.Page{Index: 1, Pairs: store.AppendPair(nil, key, value)}}
+			p.Receive(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, only.frame())
+		}
+		w.now += p.Limits.MirrorLead.Get()
+		p.run()
+	}
+	if near != copies {
+		t.Errorf("%d of %d copies are near their ends", near, copies)
+	}
+}
