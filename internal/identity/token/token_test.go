@@ -112,7 +112,8 @@ func TestATokenForOneInstanceHasSessionsOfItsOwn(t *testing.T) {
 	session := func(service string) grid.SessionID {
 		return (&Claims{ID: NewID(), Subject: "kiosk", Service: service}).Session([]byte("name"))
 	}
-	if session("") != session("op") || session("op@a") != session("op@a") {
+	first := session("op@a")
+	if session("") != session("op") || session("op@a") != first {
 		t.Error("a new token has lost its subject's sessions")
 	}
 	for _, other := range []string{"", "op@b"} {

@@ -19,7 +19,9 @@ func TestReplicasThatRepairTheirStoresGoOnCountingBesideADeadOne(t *testing.T) {
 	u.run("up --detach --groups 2 --replicas 3 --port 0")
 	u.run("deploy hoard --address mover --group 0")
 	u.run("deploy hoard --address resident --group 1")
-	u.run("call mover fill x")
+	for _, name := range []string{"x", "y", "z"} { // too much for a move through the log, which has no copy
+		u.run("call mover fill %s", name)
+	}
 	u.prints("call resident add 1", "1")
 	g, err := localgrid.Open(u.gridDir())
 	u.must(err)
