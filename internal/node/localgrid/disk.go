@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"meridian/internal/storage/store"
 	"meridian/internal/storage/wal"
 )
 
@@ -98,7 +99,7 @@ func copyTree(from, to string) error {
 		if entry.IsDir() {
 			return os.MkdirAll(target, 0o700)
 		}
-		if ext := filepath.Ext(path); (ext == ".sst" || ext == ".blob") && os.Link(path, target) == nil {
+		if ext := filepath.Ext(path); (ext == ".sst" || ext == ".blob" || ext == store.HistorySuffix) && os.Link(path, target) == nil {
 			return nil
 		}
 		return copyFile(path, target, 0o600)

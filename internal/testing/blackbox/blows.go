@@ -11,6 +11,7 @@ import (
 
 	"meridian/internal/node/localgrid"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/storage/store"
 )
 
 // This file has the single blows that faults are made of.
@@ -147,7 +148,8 @@ func (t *target) spoil(nodes ...*node) {
 	}
 }
 
-// damage flips a bit in, overwrites a part of, cuts short or removes a few of each node's files.
+// damage flips a bit in, overwrites a part of, cuts short or removes a few of each node's files. Those of its store's history
+// are drawn apart: they are many, and a replica can do without them.
 func (t *target) damage(nodes ...*node) {
 	t.kill(nodes...)
 	if t.stuck.Load() {
@@ -156,15 +158,21 @@ func (t *target) damage(nodes ...*node) {
 	t.readAlarms(nodes...)
 	t.mark(t.damaged, true, nodes...)
 	for _, n := range nodes {
-		var files []string
+		var needed, history []string
 		t.must(filepath.WalkDir(n.DataDir(), func(path string, d fs.DirEntry, err error) error {
-			if info, _ := os.Stat(path); err == nil && info != nil && !d.IsDir() && info.Size() > 0 {
-				files = append(files, path)
+			switch info, _ := os.Stat(path); {
+			case err != nil || info == nil || d.IsDir() || info.Size() == 0:
+			case filepath.Ext(path) == store.HistorySuffix:
+				history = append(history, path)
+			default:
+				needed = append(needed, path)
 			}
 			return err
 		}))
-		for range min(len(files), 1+t.rng.IntN(3)) {
-			t.must(t.damageFile(pick(t.rng, files)))
+		for _, files := range [][]string{needed, history} {
+			for range min(len(files), 1+t.rng.IntN(3)) {
+				t.must(t.damageFile(pick(t.rng, files)))
+			}
 		}
 	}
 }
