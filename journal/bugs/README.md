@@ -97,6 +97,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1013](P1013-a-paced-move-outlives-its-source.md): a paced move outlived its dead source for minutes.
 - [U1](U1-a-state-given-up-before-asking-for-the-copy.md): a replica gave up its state before it had asked its peers for a copy.
 - [L1101](L1101-a-refused-call-ran-after-a-move.md): a call was refused as `unknown_address`, and ran afterwards.
+- [S2400](S2400-replicas-waited-for-each-others-copies.md): a group's replicas waited for each other's copies.
 
 ## Two steps of recovery waited for each other
 
@@ -118,7 +119,6 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
 - [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
 - [S1571](S1571-a-slice-of-outcomes-does-not-fit.md): a slice of small outcomes doesn't fit a group whose disks free nothing.
-- [S2400](S2400-replicas-waited-for-each-others-copies.md): a group's replicas waited for each other's copies.
 - [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
 - [S1592](S1592-an-image-for-a-peer-starves-a-full-follower.md): an image for a peer starved a follower with a full disk.
 - [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.

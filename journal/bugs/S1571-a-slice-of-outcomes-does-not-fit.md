@@ -17,6 +17,9 @@ That group had 290 to 650 kB, and such outcomes must leave 330. A slice is taken
 
 So the size of a slice was a wrong guess, and the change was not kept. Taking a part of a slice was not built, since it would do the same. An outcome may not be dropped, so no such rule could end every wait.
 
+**With 270 calls** it depends on the seed: 5 of 60 stood still. So `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` failed after a change of the election timeout, and passed again after others that mended nothing here.
+In all five, the group that refused had 126 to 176 kB left, and was charged for about 880 kB of tables, of which 79 to 109 were live. All five drained once the disks gave that space back. On disks that do so from the start, all of 100 seeds drained.
+
 **The test.** `TestTwoFullGroupsDrainThoughTheirDisksFreeNoOldTable`, in `sim`, is expected to fail.
 
 **Found by** the developer who fixed S29, in sweeps of its scenario.
