@@ -432,6 +432,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant could grow the table's history without end.
 - [H1263](H1263-a-tenant-grows-the-tables-history.md): a tenant can grow the table's history without end.
 - [S1500](S1500-one-group-kept-the-autopilot-from-others.md): a group that couldn't be relieved kept the autopilot from the others.
+- [S2322](S2322-a-quota-blocked-abandon.md): a tenant's quota of CPU blocked `meridian abandon`.
+- [P2323](P2323-overdue-services-hid-another-tenants.md): one tenant's overdue services hid another's from its metrics.
 
 ## A token or a key was trusted with too much, or for too long
 
@@ -509,6 +511,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L1421](L1421-a-queued-schedule-lost-its-place.md): a schedule whose first step was queued lost its place to a later timer.
 - [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes passed those that full disks had put off.
 - [P1507](P1507-a-past-timer-goes-behind-those-due.md): a timer for a past time goes behind those that are due.
+- [S2325](S2325-many-instances-timers-starved-another.md): the timers of over 64 instances starved another's.
 
 ## What was needed after a restart was only in memory
 

@@ -10,6 +10,6 @@ A schedule that can't keep up would have held it for ever. A thousand slow timer
 **The fix.** While a partition's first timer is over 50 ms late, one step in eight goes to the first timer of an instance that is drawn from those with one due.
 A queue for each instance would be fairer, but would cost memory for each, and time when nothing is behind.
 
-**What is left.** The draw looks at the first 64 instances and 8,192 timers. If more are behind, a later timer waits until they have caught up, as after an outage.
+At first the draw looked at only 64 instances: see [S2325](S2325-many-instances-timers-starved-another.md).
 
 **The test.** `TestInstancesTimersThatAreBehindDoNotHoldUpAnothers`.

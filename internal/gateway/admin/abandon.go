@@ -24,7 +24,7 @@ func (s *Server) Abandon(ctx context.Context, r *connect.Request[apiv1.AbandonRe
 	if _, err := s.locate(ctx, address, ^uint32(0)); err != nil {
 		return nil, err
 	}
-	s.note(ctx, "abandon", fmt.Sprintf("%s, older than %v", address, order.OlderThan)) // first, since they may end though nobody is left to hear of it
+	s.noteOnce(ctx, "abandon", fmt.Sprintf("%s, older than %v", address, order.OlderThan)) // first, since they may end though nobody is left to hear of it
 	key, _ := ctx.Value(requestKey{}).(string)
 	session := fmt.Sprintf("%s/%d/%s", grid.MethodAbandon, order.OlderThan, cmp.Or(key, rand.Text()))
 	var ended, selected uint64

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 	"meridian/internal/identity/token"
 	"meridian/internal/identity/topology"
 	"meridian/internal/platform/process"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -21,7 +24,8 @@ import (
 type note struct {
 	Format int          `json:"format"`
 	Caller token.Claims `json:"caller"`
-	Key    string       `json:"key"` // and the name of its file
+	Key    string       `json:"key"`              // and the name of its file
+	Shared string       `json:"shared,omitempty"` // if there is one, the registry's key, which the notes of a request's resends share
 	Action string       `json:"action"`
 	Detail string       `json:"detail"`
 }
@@ -34,7 +38,22 @@ const (
 
 // note records one at once if it can. But trust-disks is most needed when the registry is down too.
 func (s *Server) note(ctx context.Context, action, detail string) {
-	n := note{noteFormat, Caller(ctx), fmt.Sprintf("%s%d-%s.json", notePrefix, time.Now().UnixNano(), rand.Text()), action, detail}
+	s.noteUnder(ctx, "", action, detail)
+}
+
+// noteOnce is note for a request whose resends do no more than it did, for as long as a service has its session. Whoever uses its
+// key for longer gets a further record in each such period.
+func (s *Server) noteOnce(ctx context.Context, action, detail string) {
+	key, _ := ctx.Value(requestKey{}).(string)
+	if key != "" {
+		period := s.cfg.Router.Now().Truncate(grid.SessionTTL).Unix()
+		key = fmt.Sprintf("%s%.16x", notePrefix, sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", key, action, detail, period)))
+	}
+	s.noteUnder(ctx, key, action, detail)
+}
+
+func (s *Server) noteUnder(ctx context.Context, shared, action, detail string) {
+	n := note{noteFormat, Caller(ctx), fmt.Sprintf("%s%d-%s.json", notePrefix, time.Now().UnixNano(), rand.Text()), shared, action, detail}
 	s.keep(n)
 	if s.record(ctx, n) {
 		return
@@ -85,7 +104,7 @@ func (s *Server) loadNotes() {
 // record reports whether the registry has decided on a note.
 func (s *Server) record(ctx context.Context, n note) bool {
 	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: n.Action, Detail: n.Detail}}}
-	if connect.CodeOf(s.submit(WithKey(WithCaller(ctx, n.Caller), n.Key), c, nil, 2*time.Second)) == connect.CodeUnavailable {
+	if connect.CodeOf(s.submit(WithKey(WithCaller(ctx, n.Caller), cmp.Or(n.Shared, n.Key)), c, nil, 2*time.Second)) == connect.CodeUnavailable {
 		return false
 	}
 	s.forget(n)

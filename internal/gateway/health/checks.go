@@ -139,15 +139,17 @@ func checkMigrations(v *view, g *group) {
 
 // checkReplies names the services that may have forgotten a reply. That is no problem of their group's.
 func checkReplies(_ *view, g *group) {
+	const mostOverdue = 8 // the group names so many of each tenant's
 	overdue := g.Load.GetOverdueReplies()
-	for _, s := range overdue.GetNamed() {
+	named := overdue.GetNamed()[:min(len(overdue.GetNamed()), mostOverdue)]
+	for _, s := range named {
 		replies := fmt.Sprint(s.Replies, " deferred replies open for up to")
 		if s.Replies == 1 {
 			replies = "a deferred reply open for"
 		}
 		g.report(remark, `%s has had %s %v, with no timeout: see "meridian inspect", and "meridian abandon"`, s.Address, replies, seconds(s.OldestNanos))
 	}
-	if more := overdue.GetServices() - int64(len(overdue.GetNamed())); more > 0 {
+	if more := overdue.GetServices() - int64(len(named)); more > 0 {
 		g.report(remark, "more of its services have old deferred replies with no timeout: %d in all", overdue.Services)
 	}
 }

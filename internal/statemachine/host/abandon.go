@@ -39,20 +39,21 @@ func (w *shard) abandon(t *handler) {
 	w.conclude(s, &t.asker, grid.Replied, grid.Abandoned{Ended: uint64(ended), Left: uint64(len(old) - ended)}.Encode())
 }
 
-// namedOverdue is how many services with overdue replies a group names.
+// namedOverdue is how many of one tenant's services with overdue replies a group names.
 const namedOverdue = 8
 
-// describeOverdue returns the plain tickets that are overdue at a steady time, or nil. It names the services of the tenant that
-// asks first, and then those with the oldest.
+// describeOverdue returns the plain tickets that are overdue at a steady time, or nil. It names some services of each tenant, since
+// one report serves the metrics of all. Those of the tenant that asks come first, and then those with the oldest.
 func (h *Host) describeOverdue(at grid.Time, tenant *string) *control.OverdueReplies {
 	all, own := new(control.OverdueReplies), map[*control.OverdueReplies_Service]int{}
+	owner, named := map[*control.OverdueReplies_Service]string{}, map[string]int{}
 	for s := range h.services {
 		one := s.overdueReplies(max(at, h.env.Now))
 		if one == nil {
 			continue
 		}
 		all.Services, all.Replies, all.Named = all.Services+1, all.Replies+one.Replies, append(all.Named, one)
-		if tenant != nil && s.tenant.name == *tenant {
+		if owner[one] = s.tenant.name; tenant != nil && s.tenant.name == *tenant {
 			own[one] = 1
 		}
 	}
@@ -62,7 +63,10 @@ func (h *Host) describeOverdue(at grid.Time, tenant *string) *control.OverdueRep
 	slices.SortStableFunc(all.Named, func(a, b *control.OverdueReplies_Service) int {
 		return cmp.Or(cmp.Compare(own[b], own[a]), cmp.Compare(b.OldestNanos, a.OldestNanos))
 	})
-	all.Named = all.Named[:min(len(all.Named), namedOverdue)]
+	all.Named = slices.DeleteFunc(all.Named, func(one *control.OverdueReplies_Service) bool {
+		named[owner[one]]++
+		return named[owner[one]] > namedOverdue
+	})
 	return all
 }
 

@@ -40,14 +40,15 @@ func (s *service) drawForStep() uint64 { return s.handled * 0x9e3779b97f4a7c15 >
 // order. But those of one may be behind for ever, so then some steps go to an instance that is drawn from those with a timer due.
 func (w *shard) shareTimers(s *service, first timers.Name, at grid.Time) timers.Name {
 	const (
-		drawPeriod    = 8 // steps, of which one is drawn
-		mostInstances = 64
-		mostTimers    = 8192 // that are looked at for that
+		drawPeriod  = 8   // steps, of which one is drawn
+		leastTimers = 256 // that are looked at for that
 	)
 	behind, draw := at < s.calendar.Add(-w.limits.LongWait.Get()), s.drawForStep()
 	if !behind || draw%drawPeriod != 0 || s.looksUp {
 		return first
 	}
+	// A draw looks twice as far half as often. So it can reach any instance, and its mean cost grows only with the logarithm of their number.
+	reach := int64(leastTimers) << bits.LeadingZeros32(uint32(draw)|1)
 	firsts, seen, looked := []timers.Name{first}, map[string]bool{s.instanceOf(first): true}, 0
 	for name := range s.timers.Until(s.calendar) {
 		if key := s.instanceOf(name); !seen[key] {
@@ -55,7 +56,7 @@ func (w *shard) shareTimers(s *service, first timers.Name, at grid.Time) timers.
 				firsts = append(firsts, name)
 			}
 		}
-		if looked++; looked == mostTimers || len(seen) == mostInstances {
+		if looked++; int64(looked) == reach {
 			break
 		}
 	}

@@ -322,6 +322,12 @@ func TestATimerThatItsInstancesMigrationEndsDoesNotRun(t *testing.T) {
 }
 
 func TestInstancesTimersThatAreBehindDoNotHoldUpAnothers(t *testing.T) {
+	for _, hot := range []int{2, 100, 600} {
+		timersBesideSchedules(t, hot)
+	}
+}
+
+func timersBesideSchedules(t *testing.T, hot int) {
 	g := newClassBench(t)
 	last, steps, quiet := map[string]int64{}, 0, []string{}
 	handler := func(h sandbox.Host, m *sandbox.Message) error {
@@ -338,10 +344,15 @@ func TestInstancesTimersThatAreBehindDoNotHoldUpAnothers(t *testing.T) {
 		steps, last[m.Self] = steps+1, last[m.Self]+1 // a schedule that is decades behind
 		return h.SetTimer([]byte("step"), last[m.Self], []byte("step"), nil)
 	}
-	for _, key := range []string{"hot", "hotter", "quiet"} {
-		g.do(key, handler)
+	g.handler = handler
+	g.calls(hot, func(i uint64, c *grid.ClientCall) {
+		c.To, c.Instance, c.Session, c.Number, c.Method = partition, fmt.Append(nil, "hot", i), grid.SessionID{0, i}, 1, []byte("m")
+	})
+	for len(last) < hot {
+		g.wait(time.Millisecond)
 	}
-	for steps = 0; steps < 50_000 && len(quiet) < 3; {
+	g.do("quiet", handler)
+	for steps = 0; steps < max(50_000, 300*hot) && len(quiet) < 3; {
 		g.wait(time.Millisecond)
 	}
 	g.expect(quiet, "[b a]")

@@ -201,7 +201,7 @@ func (s *service) keepsTooMuch(kept int64) bool {
 func (s *service) heldBytes() int64 { return s.data.Bytes + s.retries.BodyBytes() }
 
 // withinCPU refuses a client's call if its tenant is over its quota. What runs no handler is let in: a resend, an acknowledgement,
-// or a call that is to be rejected. A refusal would leave the client of that in doubt.
+// a call that is to be rejected, or an order to abandon replies. A refusal would leave the client of that in doubt.
 func (h *Host) withinCPU(s *service, message []byte) bool {
 	debt := s.tenant.quota.paidAt.Sub(h.env.Now)
 	var c grid.ClientCall

@@ -18,10 +18,10 @@ func (s *service) outwaitedQuota(stamp grid.Time) bool {
 
 // endsUnrun reports whether a client's call would get no handler if its turn came now.
 func (s *service) endsUnrun(c *grid.ClientCall) bool {
-	return s.shard.hasPassed(c.Deadline) || s.outwaitedQuota(c.FirstSent)
+	return s.shard.hasPassed(c.Deadline) || s.outwaitedQuota(c.FirstSent) || string(c.Method) == grid.MethodAbandon
 }
 
-// sitsOutForQuota is waitsForQuota, unless the next client's call is to be rejected. That runs no handler, so it needn't wait.
+// sitsOutForQuota is waitsForQuota, unless the next client's call runs no handler.
 func (s *service) sitsOutForQuota() bool { return s.waitsForQuota() && !s.nextClientEndsUnrun() }
 
 func (s *service) nextClientEndsUnrun() bool {

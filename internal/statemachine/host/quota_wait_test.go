@@ -317,3 +317,18 @@ func TestAnUndoneHandlerThatIsNotRepeatedEarnsNoLastingCredit(t *testing.T) {
 	g.passSeconds(2 * time.Second)
 	g.expect(fired, "1")
 }
+
+func TestRepliesAreAbandonedThoughTheirTenantIsOverItsQuota(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	s := g.host.rows[10].service
+	s.restUntil = g.now.Add(time.Second)
+	g.callTenant(1, "set", 0) // which then waits for the quota
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(time.Hour)})
+	g.callAs(ann, 10, grid.MethodAbandon, string(grid.Abandon{}.Encode()))
+	g.passSeconds(4 * time.Second)
+	if len(g.answers) != 1 || g.answers[0].Status != grid.Replied || s.mail.Clients.Len() != 1 {
+		t.Errorf("%d calls wait, and the answers are %+v", s.mail.Clients.Len(), g.answers)
+	}
+}

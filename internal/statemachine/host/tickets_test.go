@@ -250,3 +250,21 @@ func TestACalleeThatNeverRepliesLeavesItsCallersRoomForOtherCalls(t *testing.T) 
 		}
 	}
 }
+
+func TestOneTenantsOverdueRepliesDoNotHideAnothers(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 2*namedOverdue)
+	g.deployFor("zeta", 30, 1)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		_, err := h.Defer()
+		return err
+	}
+	for id := range grid.ServiceID(2 * namedOverdue) {
+		g.callAs(ann, 10+id, "m", "")
+	}
+	g.wait(time.Second)
+	g.callAs(grid.NewCaller("zeta", "zoe", false), 30, "m", "")
+	named := g.host.describeOverdue(g.now.Add(2*grid.OverdueReply), nil).GetNamed()
+	g.expect(len(named), fmt.Sprint(namedOverdue+1))
+	g.expect(named[len(named)-1].Address, "zeta:30")
+}

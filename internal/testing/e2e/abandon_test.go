@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meridian/internal/protocol/grid"
 )
 
 func TestForgottenRepliesEndByTheirOwnerOrTheirClient(t *testing.T) {
@@ -41,10 +43,15 @@ func TestForgottenRepliesEndByTheirOwnerOrTheirClient(t *testing.T) {
 		u.mentions("audit", "abandon", "keeper, older than 0s")
 	})
 	u.step("a resend gets the first answer, and ends no other reply", func(u user) {
+		records := func() int { return strings.Count(u.run("audit"), "keeper, older than 0s") }
+		before, period := records(), time.Now().Truncate(grid.SessionTTL)
 		for range 2 {
 			hold(u)
 			_, body := u.post("/meridian.v1.Grid/Abandon", `{"address": "keeper", "olderThan": "0s"}`, "Content-Type", "application/json", "Idempotency-Key", "once")
 			u.contains(body, `"1"`)
+		}
+		if added := records() - before; added != 1 && time.Since(period) < grid.SessionTTL {
+			u.Errorf("a request and its resend have left %d records", added)
 		}
 		u.mentions("abandon keeper --older-than 0s", "Abandoned 1 deferred reply")
 	})
