@@ -84,11 +84,12 @@ func (LogLine_Kind) EnumDescriptor() ([]byte, []int) {
 type InspectRequest_List int32
 
 const (
-	InspectRequest_LIST_ALL     InspectRequest_List = 0
-	InspectRequest_LIST_KEYS    InspectRequest_List = 1
-	InspectRequest_LIST_TIMERS  InspectRequest_List = 2
-	InspectRequest_LIST_CALLS   InspectRequest_List = 3
-	InspectRequest_LIST_REPLIES InspectRequest_List = 4
+	InspectRequest_LIST_ALL        InspectRequest_List = 0
+	InspectRequest_LIST_KEYS       InspectRequest_List = 1
+	InspectRequest_LIST_TIMERS     InspectRequest_List = 2
+	InspectRequest_LIST_CALLS      InspectRequest_List = 3
+	InspectRequest_LIST_REPLIES    InspectRequest_List = 4
+	InspectRequest_LIST_MIGRATIONS InspectRequest_List = 5 // of a partition, in one page. LIST_ALL leaves them out
 )
 
 // Enum value maps for InspectRequest_List.
@@ -99,13 +100,15 @@ var (
 		2: "LIST_TIMERS",
 		3: "LIST_CALLS",
 		4: "LIST_REPLIES",
+		5: "LIST_MIGRATIONS",
 	}
 	InspectRequest_List_value = map[string]int32{
-		"LIST_ALL":     0,
-		"LIST_KEYS":    1,
-		"LIST_TIMERS":  2,
-		"LIST_CALLS":   3,
-		"LIST_REPLIES": 4,
+		"LIST_ALL":        0,
+		"LIST_KEYS":       1,
+		"LIST_TIMERS":     2,
+		"LIST_CALLS":      3,
+		"LIST_REPLIES":    4,
+		"LIST_MIGRATIONS": 5,
 	}
 )
 
@@ -427,7 +430,8 @@ type InspectResponse struct {
 	Timers        *InspectResponse_Timers  `protobuf:"bytes,5,opt,name=timers,proto3" json:"timers,omitempty"`
 	Calls         *InspectResponse_Calls   `protobuf:"bytes,6,opt,name=calls,proto3" json:"calls,omitempty"`
 	Replies       *InspectResponse_Replies `protobuf:"bytes,7,opt,name=replies,proto3" json:"replies,omitempty"`
-	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"` // if it has ever been revived: loading, waiting, importing or running
+	Migrations    []*ClassMigration        `protobuf:"bytes,8,rep,name=migrations,proto3" json:"migrations,omitempty"` // oldest first
+	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"`     // if it has ever been revived: loading, waiting, importing or running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +511,13 @@ func (x *InspectResponse) GetCalls() *InspectResponse_Calls {
 func (x *InspectResponse) GetReplies() *InspectResponse_Replies {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetMigrations() []*ClassMigration {
+	if x != nil {
+		return x.Migrations
 	}
 	return nil
 }
@@ -1253,7 +1264,7 @@ var File_api_v1_debug_proto protoreflect.FileDescriptor
 
 const file_api_v1_debug_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/debug.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
+	"\x12api/v1/debug.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15api/v1/services.proto\"=\n" +
 	"\vLogsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"b\n" +
@@ -1276,7 +1287,7 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\n" +
 	"KIND_STACK\x10\x03\x12\r\n" +
 	"\tKIND_SEND\x10\x04\x12\x10\n" +
-	"\fKIND_DROPPED\x10\x05\"\x9b\x02\n" +
+	"\fKIND_DROPPED\x10\x05\"\xb0\x02\n" +
 	"\x0eInspectRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x04list\x18\x02 \x01(\x0e2 .meridian.v1.InspectRequest.ListR\x04list\x12\x16\n" +
@@ -1284,14 +1295,15 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vvalue_bytes\x18\x06 \x01(\rR\n" +
-	"valueBytes\"V\n" +
+	"valueBytes\"k\n" +
 	"\x04List\x12\f\n" +
 	"\bLIST_ALL\x10\x00\x12\r\n" +
 	"\tLIST_KEYS\x10\x01\x12\x0f\n" +
 	"\vLIST_TIMERS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"LIST_CALLS\x10\x03\x12\x10\n" +
-	"\fLIST_REPLIES\x10\x04\"\x98\x06\n" +
+	"\fLIST_REPLIES\x10\x04\x12\x13\n" +
+	"\x0fLIST_MIGRATIONS\x10\x05\"\xd5\x06\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
@@ -1299,7 +1311,10 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x01(\v2!.meridian.v1.InspectResponse.KeysR\x04keys\x12;\n" +
 	"\x06timers\x18\x05 \x01(\v2#.meridian.v1.InspectResponse.TimersR\x06timers\x128\n" +
 	"\x05calls\x18\x06 \x01(\v2\".meridian.v1.InspectResponse.CallsR\x05calls\x12>\n" +
-	"\areplies\x18\a \x01(\v2$.meridian.v1.InspectResponse.RepliesR\areplies\x12\x19\n" +
+	"\areplies\x18\a \x01(\v2$.meridian.v1.InspectResponse.RepliesR\areplies\x12;\n" +
+	"\n" +
+	"migrations\x18\b \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
+	"migrations\x12\x19\n" +
 	"\arevival\x18\xd4\x02 \x01(\tR\arevival\x1au\n" +
 	"\x04Keys\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.meridian.v1.StoredPairR\x05items\x12\x12\n" +
@@ -1389,7 +1404,8 @@ var file_api_v1_debug_proto_goTypes = []any{
 	(*InspectResponse_Calls)(nil),   // 17: meridian.v1.InspectResponse.Calls
 	(*InspectResponse_Replies)(nil), // 18: meridian.v1.InspectResponse.Replies
 	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 20: google.protobuf.Duration
+	(*ClassMigration)(nil),          // 20: meridian.v1.ClassMigration
+	(*durationpb.Duration)(nil),     // 21: google.protobuf.Duration
 }
 var file_api_v1_debug_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.LogsResponse.lines:type_name -> meridian.v1.LogLine
@@ -1400,24 +1416,25 @@ var file_api_v1_debug_proto_depIdxs = []int32{
 	16, // 5: meridian.v1.InspectResponse.timers:type_name -> meridian.v1.InspectResponse.Timers
 	17, // 6: meridian.v1.InspectResponse.calls:type_name -> meridian.v1.InspectResponse.Calls
 	18, // 7: meridian.v1.InspectResponse.replies:type_name -> meridian.v1.InspectResponse.Replies
-	7,  // 8: meridian.v1.StoredPair.value:type_name -> meridian.v1.Excerpt
-	19, // 9: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	7,  // 10: meridian.v1.Timer.body:type_name -> meridian.v1.Excerpt
-	10, // 11: meridian.v1.Timer.failure:type_name -> meridian.v1.HandlerFailure
-	7,  // 12: meridian.v1.OpenCall.context:type_name -> meridian.v1.Excerpt
-	10, // 13: meridian.v1.OpenCall.failure:type_name -> meridian.v1.HandlerFailure
-	9,  // 14: meridian.v1.DeferredReply.timeout:type_name -> meridian.v1.Timer
-	20, // 15: meridian.v1.DeferredReply.age:type_name -> google.protobuf.Duration
-	20, // 16: meridian.v1.AbandonRequest.older_than:type_name -> google.protobuf.Duration
-	8,  // 17: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
-	9,  // 18: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
-	11, // 19: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
-	12, // 20: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 8: meridian.v1.InspectResponse.migrations:type_name -> meridian.v1.ClassMigration
+	7,  // 9: meridian.v1.StoredPair.value:type_name -> meridian.v1.Excerpt
+	19, // 10: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	7,  // 11: meridian.v1.Timer.body:type_name -> meridian.v1.Excerpt
+	10, // 12: meridian.v1.Timer.failure:type_name -> meridian.v1.HandlerFailure
+	7,  // 13: meridian.v1.OpenCall.context:type_name -> meridian.v1.Excerpt
+	10, // 14: meridian.v1.OpenCall.failure:type_name -> meridian.v1.HandlerFailure
+	9,  // 15: meridian.v1.DeferredReply.timeout:type_name -> meridian.v1.Timer
+	21, // 16: meridian.v1.DeferredReply.age:type_name -> google.protobuf.Duration
+	21, // 17: meridian.v1.AbandonRequest.older_than:type_name -> google.protobuf.Duration
+	8,  // 18: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
+	9,  // 19: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
+	11, // 20: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
+	12, // 21: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_debug_proto_init() }
@@ -1425,6 +1442,7 @@ func file_api_v1_debug_proto_init() {
 	if File_api_v1_debug_proto != nil {
 		return
 	}
+	file_api_v1_services_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -930,7 +930,9 @@ type UpgradeRequest struct {
 	// For `meridian revive`: this is the code of a revived service's backup, which no budget for modules refuses. Only for an operator.
 	Revival bool `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"`
 	// With that: the upgrade is refused unless this is still the service's count of revivals, or is 0.
-	Revivals      uint32 `protobuf:"varint,423,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	Revivals uint32 `protobuf:"varint,423,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	// For a partition: the migrations of its class that it lacks, in order. It is given them first, atomically with the rest.
+	Missed        []*ClassMigration `protobuf:"bytes,424,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,82 @@ func (x *UpgradeRequest) GetRevivals() uint32 {
 	return 0
 }
 
+func (x *UpgradeRequest) GetMissed() []*ClassMigration {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+// A ClassMigration is in a partition's list of those that each instance runs before its next message.
+type ClassMigration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty if the partition's instances are spared it
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"` // stands for the name and its label. It is 0 if it was taken back, and another has followed
+	Left          []byte                 `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"` // the hash of the module that it replaced, if it did
+	TakenBack     bool                   `protobuf:"varint,4,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassMigration) Reset() {
+	*x = ClassMigration{}
+	mi := &file_api_v1_services_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassMigration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassMigration) ProtoMessage() {}
+
+func (x *ClassMigration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassMigration.ProtoReflect.Descriptor instead.
+func (*ClassMigration) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ClassMigration) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClassMigration) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *ClassMigration) GetLeft() []byte {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *ClassMigration) GetTakenBack() bool {
+	if x != nil {
+		return x.TakenBack
+	}
+	return false
+}
+
 type UpgradeResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Service        *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1019,7 +1097,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1109,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1122,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpgradeResponse) GetService() *Service {
@@ -1086,7 +1164,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1176,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1189,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRequest) GetAddress() string {
@@ -1141,7 +1219,7 @@ type Exported struct {
 
 func (x *Exported) Reset() {
 	*x = Exported{}
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1231,7 @@ func (x *Exported) String() string {
 func (*Exported) ProtoMessage() {}
 
 func (x *Exported) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1244,7 @@ func (x *Exported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exported.ProtoReflect.Descriptor instead.
 func (*Exported) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Exported) GetAddress() string {
@@ -1206,7 +1284,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1296,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1309,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1256,7 +1334,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1346,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1359,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1345,7 +1423,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1435,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1448,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1412,7 +1490,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1502,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1515,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1469,7 +1547,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1559,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1572,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1566,7 +1644,7 @@ type ExportHead struct {
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1656,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1669,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1641,7 +1719,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1731,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1744,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1703,7 +1781,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1793,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1806,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1773,7 +1851,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1863,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1876,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -1837,7 +1915,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1927,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1940,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
@@ -1948,14 +2026,21 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xc5\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xfb\x01\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
 	"\tmigration\x18\xa4\x03 \x01(\tR\tmigration\x12\x15\n" +
 	"\x05again\x18\xa5\x03 \x01(\tR\x05again\x12\x19\n" +
 	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12\x1b\n" +
-	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\"\xaf\x01\n" +
+	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\x124\n" +
+	"\x06missed\x18\xa8\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\"i\n" +
+	"\x0eClassMigration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\fR\x04left\x12\x1d\n" +
+	"\n" +
+	"taken_back\x18\x04 \x01(\bR\ttakenBack\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -2031,7 +2116,7 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),              // 0: meridian.v1.Service
 	(*Class)(nil),                // 1: meridian.v1.Class
@@ -2046,23 +2131,24 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*NewService)(nil),           // 10: meridian.v1.NewService
 	(*DeployResponse)(nil),       // 11: meridian.v1.DeployResponse
 	(*UpgradeRequest)(nil),       // 12: meridian.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),      // 13: meridian.v1.UpgradeResponse
-	(*DeleteRequest)(nil),        // 14: meridian.v1.DeleteRequest
-	(*Exported)(nil),             // 15: meridian.v1.Exported
-	(*DeleteResponse)(nil),       // 16: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),  // 17: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil), // 18: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),        // 19: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),       // 20: meridian.v1.ExportResponse
-	(*ExportHead)(nil),           // 21: meridian.v1.ExportHead
-	(*Unfinished)(nil),           // 22: meridian.v1.Unfinished
-	(*ExportEnd)(nil),            // 23: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 24: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 25: meridian.v1.ImportResponse
-	(*Audience)(nil),             // 26: meridian.v1.Audience
+	(*ClassMigration)(nil),       // 13: meridian.v1.ClassMigration
+	(*UpgradeResponse)(nil),      // 14: meridian.v1.UpgradeResponse
+	(*DeleteRequest)(nil),        // 15: meridian.v1.DeleteRequest
+	(*Exported)(nil),             // 16: meridian.v1.Exported
+	(*DeleteResponse)(nil),       // 17: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),  // 18: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil), // 19: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),        // 20: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),       // 21: meridian.v1.ExportResponse
+	(*ExportHead)(nil),           // 22: meridian.v1.ExportHead
+	(*Unfinished)(nil),           // 23: meridian.v1.Unfinished
+	(*ExportEnd)(nil),            // 24: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),        // 25: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),       // 26: meridian.v1.ImportResponse
+	(*Audience)(nil),             // 27: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	26, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	27, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
 	1,  // 1: meridian.v1.Service.class:type_name -> meridian.v1.Class
 	4,  // 2: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
 	0,  // 3: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
@@ -2072,19 +2158,20 @@ var file_api_v1_services_proto_depIdxs = []int32{
 	10, // 7: meridian.v1.NewClass.partition:type_name -> meridian.v1.NewService
 	0,  // 8: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
 	2,  // 9: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
-	0,  // 10: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	15, // 11: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
-	0,  // 12: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	21, // 13: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	23, // 14: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	2,  // 15: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	1,  // 16: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
-	22, // 17: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
+	0,  // 11: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
+	16, // 12: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	0,  // 13: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	22, // 14: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	24, // 15: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	2,  // 16: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	1,  // 17: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
+	23, // 18: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -2096,20 +2183,20 @@ func file_api_v1_services_proto_init() {
 	file_api_v1_services_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"sync"
@@ -112,49 +110,6 @@ func (r *remote) eachPartition(partitions []*apiv1.Service, verb string, change 
 		r.note("%d of %d partitions are %s. Run the command again for the others.", progress.done, len(partitions), verb)
 	}
 	return failure
-}
-
-func upgradeClass(ctx context.Context, r *remote, class string, wanted *apiv1.UpgradeRequest) error {
-	partitions, err := r.findClass(ctx, class)
-	if err != nil {
-		return err
-	}
-	stored, err := ask(ctx, r, r.api.Deploy, &apiv1.DeployRequest{Module: wanted.Module})
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex
-	var last *apiv1.UpgradeResponse
-	var previous []byte
-	repeated := true
-	err = r.eachPartition(partitions, "upgraded", func(s *apiv1.Service) error {
-		request := &apiv1.UpgradeRequest{Address: s.Address, Module: &apiv1.Module{Hash: stored.Module}, Migration: wanted.Migration, Again: wanted.Again}
-		upgraded, err := ask(ctx, r, r.api.Upgrade, request)
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if last, repeated = upgraded, repeated && upgraded.MigratedBefore; !bytes.Equal(upgraded.PreviousModule, stored.Module) {
-			previous = upgraded.PreviousModule
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return r.print(last, func(w io.Writer) {
-		fmt.Fprintf(w, "The class %s now runs module %.6x, in %s\n", class, stored.Module, counted(len(partitions), "partition"))
-		if repeated {
-			fmt.Fprintf(w, "It had been given the migration %s already, so that will not run again in an instance that has run it. If you mean it to, add --again with a new label.\n", wanted.Migration)
-		}
-		if wanted.Migration != "" {
-			fmt.Fprintf(w, "Each instance runs the migration %s before its next message, so keep that in all later code.\n", wanted.Migration)
-		}
-		if previous != nil {
-			fmt.Fprintf(w, "To go back to its old code: meridian upgrade %x --class %s\n", previous, class)
-		}
-	})
 }
 
 func deleteClass(ctx context.Context, r *remote, class string, dead bool) error {

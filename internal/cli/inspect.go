@@ -35,7 +35,7 @@ with escapes such as \x00, and with --json in hex.`,
 			}
 			if len(args) > 1 {
 				list := apiv1.InspectRequest_List(apiv1.InspectRequest_List_value["LIST_"+strings.ToUpper(args[1])])
-				if list == apiv1.InspectRequest_LIST_ALL {
+				if list == apiv1.InspectRequest_LIST_ALL || list == apiv1.InspectRequest_LIST_MIGRATIONS {
 					return misuse(r.cmd, fmt.Errorf("%q is not keys, timers, calls or replies", args[1]))
 				} else if len(request.Prefix) > 0 && list != request.List {
 					return misuse(r.cmd, fmt.Errorf("a prefix is for keys, not for %s", args[1]))

@@ -485,6 +485,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P975](P975-a-go-proxys-404-passed-for-a-gateways.md): the 404 of a proxy that is written in Go passed for a gateway's.
 - [console-showed-the-unknown-as-nothing](../console-showed-the-unknown-as-nothing.md): the console showed what it didn't know as nothing.
 - [P1844](P1844-up-said-ready-while-a-group-was-down.md): `up` said that the grid was ready while a group was down.
+- [P2326](P2326-a-partly-deleted-class-passed-for-whole.md): a class that was partly deleted passed for a whole one.
 
 ## A session's gaps or last replies were left unsettled
 
@@ -549,6 +550,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1950](P1950-an-earlier-resume-opened-a-later-revival.md): a waiting `revive --resume` opened the services of a later revival.
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
+- [L2324](L2324-a-revived-partition-missed-migrations.md): a class's revived partitions missed migrations.
 
 ## An error was taken for proof of its cause
 

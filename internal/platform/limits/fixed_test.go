@@ -41,7 +41,7 @@ var fixed = map[string]string{
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
-	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.MaxMigrations instances.recordBytes instances.hotPlaces instances.tries
+	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.recordBytes instances.hotPlaces instances.tries
 		instances.leftAt instances.nameAt host.drawPeriod host.leastTimers host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
 	"a real core's, of which the simulation has none": `host.yieldWork`,
 	"a lease's, which only real gateways have":        `router.renewals`,

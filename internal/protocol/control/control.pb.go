@@ -1963,6 +1963,7 @@ type Migrate struct {
 	DeleteIf       *v1.Exported           `protobuf:"bytes,5,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`                    // in place of the last two: delete the service, if it is as it was exported
 	Run            uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`                                            // names the method and its label
 	UnlessRecorded bool                   `protobuf:"varint,7,opt,name=unless_recorded,json=unlessRecorded,proto3" json:"unless_recorded,omitempty"` // don't run it if the service's own record has that run
+	Missed         []*v1.ClassMigration   `protobuf:"bytes,8,rep,name=missed,proto3" json:"missed,omitempty"`                                        // see v1.UpgradeRequest. With these the method may be empty
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2044,6 +2045,13 @@ func (x *Migrate) GetUnlessRecorded() bool {
 		return x.UnlessRecorded
 	}
 	return false
+}
+
+func (x *Migrate) GetMissed() []*v1.ClassMigration {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
 }
 
 type Migrated struct {
@@ -8075,7 +8083,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"\xda\x01\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"\x8f\x02\n" +
 	"\aMigrate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -8083,7 +8091,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x122\n" +
 	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12'\n" +
-	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\"\xa2\x01\n" +
+	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\x123\n" +
+	"\x06missed\x18\b \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\"\xa2\x01\n" +
 	"\bMigrated\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -8775,11 +8784,12 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*OverdueReplies_Service)(nil), // 89: meridian.control.OverdueReplies.Service
 	(*v1.Class)(nil),               // 90: meridian.v1.Class
 	(*v1.Exported)(nil),            // 91: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),     // 92: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 93: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 94: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 95: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 96: meridian.v1.InstanceLoad
+	(*v1.ClassMigration)(nil),      // 92: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8821,80 +8831,81 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
 	91,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	1,   // 39: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	34,  // 40: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	34,  // 41: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	34,  // 42: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	2,   // 43: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	42,  // 44: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	35,  // 45: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	45,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	44,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	42,  // 48: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	45,  // 49: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	47,  // 50: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	48,  // 51: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	51,  // 52: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	50,  // 53: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	47,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	92,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	54,  // 66: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	53,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 68: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	88,  // 69: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	93,  // 70: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 71: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 72: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 73: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	72,  // 74: meridian.control.Report.health:type_name -> meridian.control.Health
-	76,  // 75: meridian.control.Report.load:type_name -> meridian.control.Load
-	87,  // 76: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	94,  // 77: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 78: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 79: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 80: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	95,  // 81: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 82: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	55,  // 83: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	75,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	73,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	74,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	80,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	80,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	73,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	86,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	85,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	83,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	84,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	81,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	81,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	81,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	82,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	80,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	79,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	78,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	77,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	89,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	96,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	92,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	34,  // 43: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	2,   // 44: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	42,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	35,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
+	45,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	44,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	42,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	45,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	47,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	72,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	76,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	75,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	73,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	74,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	80,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	80,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	73,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	86,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	85,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	83,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	84,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	81,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	81,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	81,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	82,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	80,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	79,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	78,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	77,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	89,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }

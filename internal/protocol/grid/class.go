@@ -24,6 +24,8 @@ const (
 	MaxKeyBytes       = MaxAddressBytes // of an instance's key
 	MaxInstanceBytes  = MaxClassBytes + 1 + MaxKeyBytes
 	ClassSecretBytes  = 16
+
+	MaxClassMigrations = 1024 // that a class may ever have
 )
 
 // isName reports whether text needs no escaping as part of a URL's path, and has no mark.

@@ -63,6 +63,10 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 	if wanted(apiv1.InspectRequest_LIST_REPLIES) {
 		page.Replies = l.listReplies()
 	}
+	if q.GetList() == apiv1.InspectRequest_LIST_MIGRATIONS && l.partition {
+		value, _ := l.records.Get(append([]byte{record.TagData}, instances.MigrationsKey...))
+		page.Migrations = instances.Describe(value)
+	}
 	return page
 }
 

@@ -97,7 +97,8 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	}
 	before, order := s.module, decodeMigration(m.Body)
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
-	if s.module = order.module; order.unlessRecorded && before == s.module && grid.RepeatsMigration(s.migrationRuns(), order.run) {
+	mayBeRecorded := order.unlessRecorded && before == order.module && len(order.missed) == 0
+	if s.module = order.module; mayBeRecorded && grid.RepeatsMigration(s.migrationRuns(), order.run) {
 		result.RanBefore, result.Recorded, w.migrated = true, true, append(w.migrated, result)
 		return 0
 	}
@@ -108,7 +109,7 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 			s.module, result.Failure, w.migrated = before, []byte(err.Error()), append(w.migrated, result)
 			return 0
 		}
-		t.upgrade = &instances.Upgrade{From: instances.Module(before), To: instances.Module(s.module), RunID: order.run}
+		t.upgrade = &instances.Upgrade{From: instances.Module(before), To: instances.Module(s.module), RunID: order.run, Missed: order.missed}
 		forInstance(t, key)
 	}
 	e := w.run(t)

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
@@ -23,20 +24,22 @@ type migrationOrder struct {
 	method         []byte
 	run            uint64
 	unlessRecorded bool
+	missed         []byte // see instances.Upgrade
 }
 
 // endOfMethod is in no text.
 var endOfMethod = []byte{0xff}
 
 func encodeMigration(m *control.Migrate) []byte {
-	return wire.Bool(binary.BigEndian.AppendUint64(slices.Concat(m.Module, []byte(m.Method), endOfMethod), m.Run), m.UnlessRecorded)
+	b := wire.Bool(binary.BigEndian.AppendUint64(slices.Concat(m.Module, []byte(m.Method), endOfMethod), m.Run), m.UnlessRecorded)
+	return instances.AppendMissed(b, m.Missed)
 }
 
 func decodeMigration(body []byte) migrationOrder {
 	method, rest, _ := bytes.Cut(body[len(moduleHash{}):], endOfMethod)
 	order := migrationOrder{module: moduleHash(body), method: method}
 	if len(rest) > 8 {
-		order.run, order.unlessRecorded = binary.BigEndian.Uint64(rest), rest[8] != 0
+		order.run, order.unlessRecorded, order.missed = binary.BigEndian.Uint64(rest), rest[8] != 0, rest[9:]
 	}
 	return order
 }

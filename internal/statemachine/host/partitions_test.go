@@ -205,15 +205,15 @@ func (g *classBench) migration(h sandbox.Host, m *sandbox.Message) error {
 	return h.Put([]byte("0"), slices.Concat(old, m.Method))
 }
 
-func (g *classBench) upgrade(code, migration string) (failure string) {
+func (g *classBench) upgrade(code, migration string, missed ...*apiv1.ClassMigration) (failure string) {
 	hash, before := sha256.Sum256([]byte(code)), g.version
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: []byte(code)}}}).Encode())
-	if g.version = code; migration == "" {
+	if g.version = code; migration == "" && missed == nil {
 		g.rows(&control.Row{Service: uint32(partition), Address: "c#0", Epoch: 1, Module: hash[:]})
 		return ""
 	}
 	g.handler = g.migration
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(partition), Module: hash[:], Method: migration, Run: grid.MigrationRun(migration, "")}}}).Encode())
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: &control.Migrate{Service: uint32(partition), Module: hash[:], Method: migration, Run: grid.MigrationRun(migration, ""), Missed: missed}}}).Encode())
 	g.wait(time.Millisecond)
 	if failure = string(g.toRegistry[len(g.toRegistry)-1].GetMigrated().GetFailure()); failure != "" {
 		g.version = before
@@ -429,4 +429,34 @@ func TestDestroyEndsAReplyThatItsOwnHandlerHasDeferred(t *testing.T) {
 		g.expect(fmt.Sprint(steps, ": ", strings.TrimPrefix(told, "taken"), " ", g.inspect("c@x").Replies.Total), steps+": "+want)
 		g.expect(g.host.rows[partition].service.timers.Len() > 0, fmt.Sprint(steps == "destroy until"))
 	}
+}
+
+func TestAPartitionIsGivenTheMigrationsThatItHasMissed(t *testing.T) {
+	list := func(g *classBench) []*apiv1.ClassMigration {
+		return g.host.listContents(partition, &apiv1.InspectRequest{List: apiv1.InspectRequest_LIST_MIGRATIONS}).Migrations
+	}
+	model := newClassBench(t)
+	model.upgrade("has A", "A")
+	model.upgrade("has A and B", "B")
+	missed := list(model)
+	for _, own := range []string{"", "B"} {
+		g := newClassBench(t)
+		for _, key := range []string{"first", "sleeper", "waker"} {
+			g.put(key, 1, 0)
+		}
+		g.expect(g.upgrade("has only B", own, missed...), `the migration "A" of c@first failed: no such migration`)
+		for _, repeated := range []string{"false", "true"} {
+			g.expect(g.upgrade("has A and B", own, missed...), "")
+			g.expect(g.toRegistry[len(g.toRegistry)-1].GetMigrated().RanBefore, repeated)
+			g.restart()
+			g.expect(g.read("first")+g.read("waker"), "replied ABreplied AB")
+		}
+		g.upgrade("has A", "") // it goes back as the model would, though it has never had that code
+		g.expect(g.read("sleeper"), "replied A")
+	}
+	g := newClassBench(t)
+	g.put("young", 1, 0)
+	g.expect(g.upgrade("code", "", &apiv1.ClassMigration{Run: missed[0].Run}), "")
+	g.expect(g.upgrade("has A and B", "A", missed[1]), "")
+	g.expect(g.read("young"), "replied B")
 }

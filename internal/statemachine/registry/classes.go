@@ -68,8 +68,10 @@ func (r *Registry) vetName(address string, class *apiv1.Class, foreign bool) err
 		return request.Refuse(request.Response_EXISTS, "%q exists, on group %d: upgrade it, or choose another address", name, old.Owner)
 	case r.class(name) == nil:
 		return nil
-	case slices.ContainsFunc(r.partitions(name), func(s *record.Service) bool { return !s.Deleted }):
+	case !slices.ContainsFunc(r.partitions(name), func(s *record.Service) bool { return s.Deleted }):
 		return request.Refuse(request.Response_EXISTS, "%q exists, as a class: upgrade it, or choose another name", name)
+	case slices.ContainsFunc(r.partitions(name), func(s *record.Service) bool { return !s.Deleted }):
+		return request.Refuse(request.Response_EXISTS, "the class %q is partly deleted, and a name is never used again: delete the rest, and choose another", name)
 	}
 	return request.Refuse(request.Response_EXISTS, "the class %q was deleted, and a name is never used again: choose another", name)
 }

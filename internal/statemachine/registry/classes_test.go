@@ -2,7 +2,9 @@ package registry
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,6 +62,11 @@ func TestWhatAClassRefuses(t *testing.T) {
 		d := &apiv1.DeployRequest{Module: &apiv1.Module{Code: []byte("code")}, Services: []*apiv1.NewService{{Address: address}}}
 		return &request.Command{Kind: &request.Command_Deploy{Deploy: d}}
 	}
+	missed := func(address string, migrations ...*apiv1.ClassMigration) *request.Command {
+		hash := sha256.Sum256([]byte("code"))
+		u := &apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: hash[:]}, Missed: migrations}
+		return &request.Command{CheckedVersion: new(uint64), Kind: &request.Command_Upgrade{Upgrade: u}}
+	}
 	chosen, stranger := deployClass("other", 2), whereIs("cart@alice")
 	chosen.GetDeploy().Class.Secret = testSecret
 	stranger.Subject, stranger.ToChange = "bob", true
@@ -77,6 +84,9 @@ func TestWhatAClassRefuses(t *testing.T) {
 		{chosen, "only an import"},
 		{deletion("cart@alice"), "is an instance"},
 		{deletion("cart"), "is a class"},
+		{missed("cart#0", &apiv1.ClassMigration{Name: "no run"}), "as Inspect lists it"},
+		{missed("cart#0", &apiv1.ClassMigration{Run: 1, Left: []byte("short")}), "as Inspect lists it"},
+		{missed("cart#0", slices.Repeat([]*apiv1.ClassMigration{{Run: 1}}, grid.MaxClassMigrations+1)...), "up to 1024"},
 		{whereIs("cart"), "is a class"},
 		{whereIs("cart@a b"), "is not an instance's key"},
 		{whereIs("none@alice"), "there is no service"},
@@ -85,6 +95,7 @@ func TestWhatAClassRefuses(t *testing.T) {
 		h.expectRefusal(h.do(c.command, nil), c.words)
 	}
 	must(0, h.do(deletion("cart#0"), nil))(t)
+	h.expectRefusal(h.do(deployClass("cart", 2), nil), "partly deleted")
 	must(0, h.do(deletion("cart#1"), nil))(t)
 	h.expectRefusal(h.do(deployClass("cart", 2), nil), "never used again")
 }

@@ -188,7 +188,7 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.requireModule(u.Module.Hash, owners); err != nil {
 		return nil, nil, err
 	}
-	if u.Migration != "" && !hasMigrated(s, u) {
+	if u.Migration != "" && !hasMigrated(s, u) || len(u.Missed) > 0 {
 		return nil, nil, cmp.Or(r.vetMigration(s, u), errMigrateFirst)
 	}
 	return r.switchModule(c, s, nil), owners, nil

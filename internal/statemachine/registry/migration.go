@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,7 +75,7 @@ func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest, ra
 	if !bytes.Equal(s.Module, u.Module.Hash) {
 		s.Migrated, s.ModuleListed = nil, s.ModuleListed || u.Migration != ""
 	}
-	if ran != nil && !ran.Recorded { // it has waited through the rollout, and counts as an upgrade of the earlier release
+	if ran != nil && !ran.Recorded && u.Migration != "" { // it has waited through the rollout, and counts as an upgrade of the earlier release
 		s.AlwaysListed, s.ModuleListed = false, false
 	}
 	if u.Migration != "" && !hasMigrated(s, u) {
@@ -98,12 +99,28 @@ func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) erro
 	if max(len(u.Migration), len(u.Again)) > grid.MaxMethodBytes {
 		return invalid("a migration's name or label has at most %d bytes", grid.MaxMethodBytes)
 	}
+	if err := vetMissed(s, u.Missed); err != nil {
+		return err
+	}
 	if u.Again == "" && mayHaveMigrated(s) {
 		return conflict("nothing was changed, since %q may have run the migration %q already: it was upgraded by an earlier release, which kept no record. "+
 			"If it has, leave out --migrate. If it hasn't, add --again with any label", s.Address, u.Migration)
 	}
 	if n := len(r.migrationsOf(s.Tenant)); r.limits.MaxPending.Reached(n * migrationShare) {
 		return request.Refuse(request.Response_FULL, "%d migrations are waiting for their services: try again later", n)
+	}
+	return nil
+}
+
+func vetMissed(s *record.Service, missed []*apiv1.ClassMigration) error {
+	if len(missed) > 0 && s.Class == nil || len(missed) > grid.MaxClassMigrations {
+		return invalid("only a partition of a class can be given migrations that it has missed, and up to %d", grid.MaxClassMigrations)
+	}
+	for _, m := range missed {
+		namesModule := len(m.Left) == 0 || len(m.Left) == sha256.Size
+		if len(m.Name) > grid.MaxMethodBytes || m.Run == 0 || !namesModule || m.TakenBack {
+			return invalid("give each missed migration as Inspect lists it, and none that was taken back")
+		}
 	}
 	return nil
 }
@@ -115,7 +132,7 @@ func (r *Registry) beginMigration(p *record.Pending) {
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
 	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 	r.sendRows() // those name the old module
-	order := &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.GetMigration(), DeleteIf: exported}
+	order := &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.GetMigration(), DeleteIf: exported, Missed: u.GetMissed()}
 	if u != nil {
 		order.Run, order.UnlessRecorded = migrationRun(u), s.Revivals > 0 // which has emptied our list
 	}

@@ -114,6 +114,11 @@ func TestAClassThroughItsLife(t *testing.T) {
 		u.run("down")
 		u.run("up --detach")
 		u.expectKeepers("box", " migrated")
+		u.run("delete box#0") // as a deletion that is cut short leaves it
+		u.fails("deploy ./keeper/v1 --class box", "partly deleted")
+		_, said, err := u.try(nil, "upgrade ./keeper/v2 --class box")
+		u.must(err)
+		u.contains(said, "1 of its partitions have been deleted")
 		u.mentions("delete --class box", "is deleted")
 		u.fails("call box@k1 get", "deleted")
 		u.fails("deploy ./keeper/v1 --class box", "never used again")
@@ -171,6 +176,38 @@ func TestAClassIsRestoredAndRevived(t *testing.T) {
 		u.mentions(fmt.Sprint("inspect box@k", i), "1 timer")
 		u.run("call box@k%d destroy", i)
 		u.mentions(fmt.Sprint("inspect box@k", i), "0 keys", "0 timers")
+	}
+}
+
+func TestOneUpgradeMakesARevivedClassWhole(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	u := newKeeperUser(t)
+	v2, err := os.ReadFile("testdata/keeper/v2/main.go")
+	u.must(err)
+	const shout = `sdk.Migrations{"shout": func(c *sdk.Context) error { text, _ := c.Get("new"); c.Put("new", append(text, '!')); return nil }, `
+	u.must(os.Mkdir(filepath.Join(u.home, "keeper/v3"), 0o700))
+	u.must(os.WriteFile(filepath.Join(u.home, "keeper/v3/main.go"), []byte(strings.Replace(string(v2), "sdk.Migrations{", shout, 1)), 0o600))
+	for _, class := range []string{"box", "bag"} {
+		u.run("deploy ./keeper/v1 --class %s --partitions 4", class)
+		u.fillKeepers(class, "")
+	}
+	u.run("backup backups")
+	u.run("deploy ./keeper/v1 --class young --partitions 4")
+	for _, class := range []string{"box", "bag", "young"} {
+		u.run("upgrade ./keeper/v2 --class %s --migrate rename", class)
+		u.run("upgrade ./keeper/v3 --class %s --migrate shout", class)
+	}
+	u.fault("kill", "1")
+	u.mentions("revive 1 backups --yes --resume", "Revived 6 services")
+	u.fillKeepers("young", "") // it is not in the backup, so its revived partitions begin empty, with the latest code
+	for range 2 {
+		u.run("upgrade ./keeper/v3 --class box --migrate shout")
+		u.run("upgrade ./keeper/v3 --class bag")
+		u.run("upgrade ./keeper/v3 --class young --migrate shout")
+		u.expectKeepers("box", " migrated!")
+		u.expectKeepers("bag", " migrated!")
+		u.expectKeepers("young", "")
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/executor"
@@ -21,12 +23,12 @@ import (
 //
 // A partition that goes back to the module which its last migration has left takes that migration back, for those that have not run it.
 // That module can't have it, and their data is still in its form. It counts again if it is given again, or if the going back is undone.
+//
+// A revival takes some partitions back to shorter lists. An upgrade of the class then gives each what it has missed, together with the
+// code that needs that: see cli/classmigrations.go.
 
 // A Module is the hash of some code.
 type Module [sha256.Size]byte
-
-// MaxMigrations is how many a class may ever have.
-const MaxMigrations = 1024
 
 // MigrationsKey is that of a partition's list.
 var MigrationsKey = []byte{0}
@@ -35,6 +37,7 @@ var MigrationsKey = []byte{0}
 type list []byte
 
 // A listed is one of those records. It is all zeros if the migration was taken back, and another has followed it.
+// It has no name if the partition's instances are spared it.
 type listed []byte
 
 const (
@@ -47,12 +50,13 @@ const (
 
 func (r listed) left() Module     { return Module(r[leftAt:]) }
 func (r listed) backFrom() Module { return Module(r[backFromAt:]) }
+func (r listed) run() uint64      { return binary.BigEndian.Uint64(r[runAt:]) }
 func (r listed) takenBack() bool  { return r.backFrom() != Module{} }
 func (r listed) reinstate()       { clear(r[backFromAt:runAt]) }
 func (r listed) name() []byte     { return r[nameAt+1:][:min(r[nameAt], grid.MaxMethodBytes)] }
 
 func (r listed) repeatedBy(run uint64) bool {
-	return len(r.name()) > 0 && grid.RepeatsMigration([]uint64{binary.BigEndian.Uint64(r[runAt:])}, run)
+	return r.run() != 0 && grid.RepeatsMigration([]uint64{r.run()}, run)
 }
 
 func (l list) len() int        { return len(l) / recordBytes }
@@ -85,7 +89,8 @@ func Switched(before []byte, from, to Module) []byte {
 type Upgrade struct {
 	From, To Module
 	RunID    uint64 // see grid.MigrationRun
-	Repeated bool   // it has found the run listed already
+	Missed   []byte // the class's migrations that the partition lacks: see AppendMissed
+	Repeated bool   // it has found all listed already
 }
 
 // Run implements sandbox.Program, for a partition with no instances.
@@ -95,24 +100,62 @@ func (u *Upgrade) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error
 
 func (u *Upgrade) list(h sandbox.Host, name []byte, put func(key, value []byte) error) error {
 	before, _ := h.Get(MigrationsKey)
-	l := list(Switched(before, u.From, u.To))
+	l, wanted := list(Switched(before, u.From, u.To)), list(u.Missed)
+	if left := u.From[:]; len(name) > 0 {
+		if u.From == u.To {
+			left = nil
+		}
+		wanted = slices.Concat(wanted, list(newListed(name, u.RunID, left)))
+	}
+	for i := range wanted.len() {
+		l = l.with(wanted.at(i))
+	}
+	if l.len() > grid.MaxClassMigrations {
+		return fmt.Errorf("a class may have %d migrations", grid.MaxClassMigrations)
+	}
+	u.Repeated = l.len() == list(before).len()
+	return put(MigrationsKey, l)
+}
+
+// with changes a list so that a migration's run is due, and is in it once.
+func (l list) with(r listed) list {
 	for i := range l.len() {
-		if u.Repeated = l.at(i).repeatedBy(u.RunID); u.Repeated {
+		if l.at(i).repeatedBy(r.run()) {
 			l.at(i).reinstate()
-			return put(MigrationsKey, l)
+			return l
 		}
 	}
-	if l.len() >= MaxMigrations {
-		return fmt.Errorf("a class may have %d migrations", MaxMigrations)
-	}
 	clear(l[l.due()*recordBytes:])
+	return append(l, r...)
+}
+
+func newListed(name []byte, run uint64, left []byte) listed {
 	r := make(listed, recordBytes)
-	if u.From != u.To {
-		copy(r[leftAt:], u.From[:])
-	}
-	binary.BigEndian.PutUint64(r[runAt:], u.RunID)
+	copy(r[leftAt:backFromAt], left)
+	binary.BigEndian.PutUint64(r[runAt:], run)
 	r[nameAt] = byte(copy(r[nameAt+1:], name))
-	return put(MigrationsKey, append(l, r...))
+	return r
+}
+
+// AppendMissed encodes Upgrade.Missed.
+func AppendMissed(b []byte, missed []*apiv1.ClassMigration) []byte {
+	for _, m := range missed {
+		b = append(b, newListed([]byte(m.Name), m.Run, m.Left)...)
+	}
+	return b
+}
+
+// Describe takes the value under MigrationsKey.
+func Describe(value []byte) (all []*apiv1.ClassMigration) {
+	for i := range list(value).len() {
+		r := list(value).at(i)
+		m := &apiv1.ClassMigration{Name: strings.ToValidUTF8(string(r.name()), "?"), Run: r.run(), TakenBack: r.takenBack()}
+		if left := r.left(); left != (Module{}) {
+			m.Left = left[:]
+		}
+		all = append(all, m)
+	}
+	return all
 }
 
 // migrate runs those that the instance has missed. They share one message's fuel.
