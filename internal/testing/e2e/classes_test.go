@@ -14,6 +14,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/rustbuild"
 	"meridian/internal/testing/slow"
 )
@@ -153,6 +154,24 @@ func TestATenantsClass(t *testing.T) {
 	u.prints("call acme:box@k1 get"+one, "text-1")
 	u.fails("call acme:box@k10 get"+one, "may call only")
 	u.prints("call acme:box@k10 get"+all, "text-10")
+
+	// There are more instances than partitions, so some share one. No identity brings one's reply to another.
+	identity := fmt.Sprintf("s/%d/%d", 1<<grid.LeaseBits+1, time.Now().UnixMilli())
+	refused := 0
+	for i := range keeperInstances {
+		address, want := fmt.Sprint("acme:box@k", i), fmt.Sprint("text-", i)
+		own := u.run("token create kiosk --service %s%s", address, acme)
+		if _, body := u.post("/v1/call/"+address+"/get", "", "Meridian-Call", identity, "Authorization", "Bearer "+own); body != want {
+			t.Errorf("a token for %s is told %s", address, body)
+		}
+		if _, body := u.post("/v1/call/"+address+"/get", "", "Meridian-Call", identity); body != want {
+			u.contains(body, "used this lease for another instance")
+			refused++
+		}
+	}
+	if refused < keeperInstances-4 {
+		t.Errorf("one lease has served %d instances of 4 partitions", keeperInstances-refused)
+	}
 }
 
 func TestAClassIsRestoredAndRevived(t *testing.T) {
@@ -199,7 +218,7 @@ func TestOneUpgradeMakesARevivedClassWhole(t *testing.T) {
 		u.run("upgrade ./keeper/v3 --class %s --migrate shout", class)
 	}
 	u.fault("kill", "1")
-	u.mentions("revive 1 backups --yes --resume", "Revived 6 services")
+	u.mentions("revive 1 backups --yes --resume", "Resumed 6 services")
 	u.fillKeepers("young", "") // it is not in the backup, so its revived partitions begin empty, with the latest code
 	for range 2 {
 		u.run("upgrade ./keeper/v3 --class box --migrate shout")
