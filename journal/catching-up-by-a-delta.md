@@ -60,6 +60,14 @@ One group of three on a shared machine, a core for each replica, 60 to 70% busy,
 - The group goes on during a round, and a follower with a third of its core to spare needs twice as long again to replay that. The second round keeps the cache, and took 0.33 s.
 
 On the quiet machine, with groups of 7, the first row's build gave `peak-return-leader` longest waits of 0.92 and 2.7 s, and `peak-faults` 1.4 s, with no call refused.
+Commit 328bc0d9 gave the figures below there, in shortened runs with new seeds that did not alternate with the release. None refused a call.
+
+| | longest wait | from a follower's start until it was admitted |
+|---|---|---|
+| `peak-return-leader` | 418, 170, 139 ms | 3.6 to 5.0, 2.4 to 3.0, 2.1 to 3.0 s |
+| `peak-faults` | 406, 386 ms | 4.5 to 4.8, 2.0 to 2.8 s |
+
+So the target of 3 s is missed in two of five. While the followers returned, calls waited up to 208, 71 and 91 ms. `peak-return` itself was not run.
 
 With 1.1 GiB in four services and 30 MB of writes a second, the first try failed after 120 MiB: a new checkpoint had pushed the oldest tables out of the sender's history.
 The follower replayed the log, as it should. The history now stays while a delta is read, unless the disk is low. In the second try the history fell short just before the offer,

@@ -43,3 +43,6 @@ And a service's small calls wait at the gateway behind its large ones, which wen
 In the same run, the twelve scenarios before it and three drills kept all of their limits with `--slack 1`.
 
 **The test.** `TestABacklogEndsWithinTenSecondsThoughCommitsAreVerySlow` (`sim`) is expected to fail. The simulation has no shared cores, so it starves the groups with flushes of 200 ms.
+
+**Perhaps seen again** at c90e5c24, in `TestTheDrillsHold`, on 32 cores with a load of about 200. A group of three had a power cut and lost one disk, and took 19 s to be whole.
+Some 7 s after its restart, 13 probes were refused as `overloaded`. The run's logs were not kept, so the cause is not known. Four more runs at that load passed, as did four of 4810e2f4 beside them.
