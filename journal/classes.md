@@ -58,3 +58,23 @@ All are from 4 cores of a busy machine, which the nodes shared with their caller
 
 **The rate misses its aim** of 85% of plain services'. The generator was short of CPU in those runs, and its checker has a record for each instance, so the grid's own share is not known.
 Profiles show no single cause: the question for an era, a flow for each call, and reads that miss the cache.
+
+### What the question for an era costs
+
+A client asks before it calls an instance that it has not called lately, and remembers only 32,768 to 65,536. To isolate that, an experiment gave it the class's secret, so that it asked once for each partition.
+Each run offered 50,000 calls a second for 6 s, with a skew of 0.9, to 2 groups of 1. They had 4 cores of a machine with a load near 200, and are in the order in which they ran.
+
+| round | callee | calls a second | µs a call: gateways | leaders | generator |
+|---|---|---|---|---|---|
+| 1 | 2,500 services | 49,940 | 18.4 | 21.1 | 14.8 |
+| 1 | a million instances | 49,904 | 23.0 | 23.2 | 19.8 |
+| 1 | the same, with no questions | 49,679 | 16.6 | 23.9 | 16.3 |
+| 2 | 2,500 services | 49,850 | 14.4 | 15.9 | 12.4 |
+| 2 | a million instances | stopped at a limit of 40 s | | | |
+| 2 | the same, with no questions | 44,502 | 14.6 | 19.6 | 14.7 |
+| 3 | 2,500 services | 49,926 | 13.0 | 15.3 | 11.4 |
+| 3 | a million instances | 43,667 | 16.7 | 18.0 | 15.3 |
+
+The rounds differ as much as the callees do, so this is only a hint. With questions a gateway took 25 and 28% more than for plain services, and without them no more. The leaders took 10 to 23% more either way.
+So the questions may be the gateways' whole excess, and are not the whole gap. Nothing was changed: an era belongs to a partition, which a client can't work out, and a much larger cache costs it memory for each instance.
+The highest rate has still not been measured on a quiet machine.
