@@ -95,6 +95,8 @@ func (p *Pilot) lookClosely(suspects []*suspect, surging map[uint32]*control.Loa
 		if rates, ok := landscape.RatesSince(s.baseline, load); ok {
 			reading.Load, reading.Work = rates.Load(load), rates.Work
 			reading.Span = time.Duration(load.Totals.ElapsedNanos - s.baseline.Totals.ElapsedNanos)
+		} else if s.Rising() { // it has given no baseline, or has another leader since
+			continue
 		}
 		switch s.Look(reading, p.survey.Autopilot.Hot) {
 		case balance.Lasting:
