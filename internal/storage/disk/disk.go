@@ -24,9 +24,10 @@ const (
 	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
 	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
 	tableBufferBytes = sst.WriteBytes
-	// A copy, whose rate follows the calls' waits, goes in larger pieces, and has several on their way. With one, the disk's latency would be its limit.
-	copyPieceBytes    = 512 << 10
-	copyInFlightBytes = 4 * copyPieceBytes
+	// A copy, whose rate follows the calls' waits, goes in larger pieces, and has two on their way. With one, the disk's latency would be
+	// its limit. More gains nothing on a full disk, where a log's flush waits for all of it. See journal/tables-in-one-pass.md.
+	copyPieceBytes    = 256 << 10
+	copyInFlightBytes = 2 * copyPieceBytes
 
 	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
 	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
@@ -217,13 +218,11 @@ type trickle struct {
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
-	if t.written == t.started {
-		if err := t.awaitRoom(); err != nil {
-			return 0, err
-		}
-	}
 	n, err = t.file.Write(p)
 	if t.written += int64(n); err != nil || t.written-t.started < t.piece {
+		return n, err
+	}
+	if err := t.awaitRoom(); err != nil {
 		return n, err
 	}
 	from := t.started
@@ -231,7 +230,7 @@ func (t *trickle) Write(p []byte) (n int, err error) {
 	return n, startWriteBack(t.file, from, t.written)
 }
 
-// awaitRoom comes before a piece is written.
+// awaitRoom comes after a piece is in memory, so the disk has worked on the earlier ones meanwhile.
 func (t *trickle) awaitRoom() error {
 	began := time.Now()
 	if err := awaitWriteBack(t.file, t.started+t.piece-t.inFlight); err != nil {
