@@ -50,7 +50,7 @@ those checksums, before the source frees its copy.
 the service's load would earn that back in 10 s. Later rounds always are. That move took 2.3 s in place of 5.8, with no pacing. That includes a merge that stays in one table while no other has a key, which took its
 sender from 1.65 s to 0.64. I had meant never to cache a first round, but a service that writes all over [falls behind without it](warming-the-destination.md).
 
-**The disk.** A copy had 512 KiB on its way to the disk, and waited for that before it wrote more. It now has 2 MiB. Its tables are flushed together when they land, and a long copy lands up to eight at once, so a crash loses at most a fifth of it.
+**The disk.** A copy had 512 KiB on its way to the disk, and waited for that before it wrote more. I gave it 2 MiB, which was [a mistake](#the-disks-own-limit). Its tables are flushed together when they land, and a long copy lands up to eight at once, so a crash loses at most a fifth of it.
 
 **A wiped replica's** pages came through Pebble's iterator and block cache, with a new seek for each. A space that fills pages is now read as a move's is.
 
@@ -72,4 +72,28 @@ Three receivers wrote 1.4 GiB/s to one disk, which seems to sustain far less. Th
 
 In `busy-gigabyte` the share was about 0.4, and the receivers' lanes used all of it, at 3 to 10 ms for each MiB where a profile shows 1.2 ms of CPU time. Even at 2.2 s of CPU time for each GiB, that share allows no less than 5 s.
 
-**Not yet tried:** to charge only CPU time, and leave the disk to the entries' waits; to land on a lane of its own; and to compare 2 MiB in flight with 512 KiB, which may explain the slow flushes.
+## The disk's own limit
+
+Three direct writers put 3 GiB on that disk in 1.8 s, and the next three times 3 GiB in 1.5, 3.0 and 6.1 s. So it takes about 7 GiB at 2 GiB/s, and then **505 MiB/s**.
+`four-gigabytes` writes 11.2 GiB, which takes at least 11.5 s on a rested disk, and 23 s on one that is not. The 7 GiB of `busy-gigabyte` take 3.5 to 14 s. So this disk rules out the first target, and allows the second only when it is rested.
+
+Once it is full, a log's flush waits for all that copies have in flight. Writers that work as a copy does ran beside one that flushes 4 KiB, for 1.5 s each. Alone, such a flush took 0.1 ms.
+
+| in flight for each | 3 writers: MiB/s | median flush, ms | 7 writers: MiB/s | median flush, ms |
+|---|---|---|---|---|
+| 2 MiB | 535 | 35.8 | 549 | 77.5 |
+| **512 KiB** | 507 | 6.7 | 524 | 16.6 |
+| 256 KiB | 472 | 3.1 | 1,075 (the disk had recovered) | 1.7 |
+
+So a copy has 512 KiB again, in two pieces. It now waits for room after it has put a piece in memory and not before, so the disk works meanwhile. In the runs below the budget charged a lane's CPU time at most, and not its waits. By itself that gained nothing (31.0 s after 30.6), and its effect on `busy-order` was not measured, so it was left out.
+
+| `four-gigabytes`, one run each | the move, s | bystanders' p99 | stall, ms |
+|---|---|---|---|
+| 2 MiB in flight, on a fresh machine | 31.0 | 9.1× | 208 |
+| 512 KiB, moving back in the same run | 22.4 | 13.8× | 244 |
+
+**Wrong guesses.** Landings took 0 to 4% of a copy's time, so they need no lane of their own. And the 5 ms for each MiB were not waits for the disk. In the first run the lane computed for 95% of the time at 215 MiB/s, and
+in the second for 50% at 500 MiB/s. I take that for the first touch of a virtual machine's memory, as its page cache grows: filling 1.5 GiB of memory took 0.77 s at first, and 0.27 s the second time.
+
+**What is left.** In both runs flushes stalled for about 200 ms after some 6 GiB, and entries then stayed slow although the copy fell to 40 to 60 MiB/s for 12 s and more. Giving way bought callers little there.
+Not tried: a governor that notices when giving way doesn't help, and dropping a copy's pages from memory behind it.
