@@ -21,7 +21,7 @@ type leader struct {
 	observations observations
 	times        proposalTimes
 	reads        reads
-	seals        seals
+	freezes      freezes
 	sharer       sharer
 	answerHold   *answerHold // of the last backup that has asked for one, or nil
 
@@ -84,7 +84,7 @@ func (l *leader) tick() {
 	r := l.r
 	l.streamSender.tick()
 	l.observations.review()
-	l.reviewSeals()
+	l.reviewFreezes()
 	l.reviewShare()
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()

@@ -397,7 +397,7 @@ func (r *Replica) onProgress(p progress) {
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.index, p.output)
 		r.leader.proposer.onProgress(&p)
-		r.leader.takeFrozen(p.frozen)
+		r.leader.wishToFreeze(p.wantsToFreeze)
 	}
 	if p.index > s.executed || len(s.results) == 0 {
 		s.results = append(s.results, p.result)

@@ -357,7 +357,7 @@ func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 		c.answered(k)
 	}
 	if from.Group == grid.Registry {
-		c.l.reviewSeals()
+		c.l.reviewFreezes()
 	}
 }
 

@@ -179,7 +179,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type LoadQuestion_Measure int32
@@ -231,7 +231,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -362,9 +362,9 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	destination -> source    Ready      COPIED: the copies have everything up to that index
 //	source -> destination    Changes    the recorded writes, and then each entry's
 //	destination -> source    Ready      VERIFIED: the copies have been read back, and match the digest
-//	source -> destination    Changes    the last writes: the FREEZE
+//	source -> destination    Changes    the last writes: the FREEZE, in an entry that brings an answer from the registry
 //	source -> destination    Held       copies of the messages that the frozen service holds
-//	source -> destination    Changes    with a seal, once the source has heard from the registry since the freeze
+//	source -> destination    Changes    with a seal, in the same entry
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
 //	source -> destination    Held       the last
@@ -2966,51 +2966,6 @@ func (x *Seal) GetKeys() int64 {
 	return 0
 }
 
-// Frozen names a move that has frozen its service.
-type Frozen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Frozen) Reset() {
-	*x = Frozen{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Frozen) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Frozen) ProtoMessage() {}
-
-func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
-func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *Frozen) GetMove() uint64 {
-	if x != nil {
-		return x.Move
-	}
-	return 0
-}
-
 type Prepared struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Move             uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -3022,7 +2977,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +2989,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3002,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -3082,7 +3037,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3049,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3062,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -3141,7 +3096,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3108,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3121,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -3193,7 +3148,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3160,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3173,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -3245,7 +3200,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3212,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3225,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -3291,7 +3246,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3258,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3271,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -3348,7 +3303,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3315,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3328,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -3438,8 +3393,8 @@ type Observations struct {
 	RoundTripMicros uint32 `protobuf:"varint,302,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
-	// Services that are frozen, and may be sealed.
-	Frozen []*Frozen `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	// The registry's leader has just answered, so the services whose copies are verified may be frozen and sealed.
+	MayFreeze bool `protobuf:"varint,72,opt,name=may_freeze,json=mayFreeze,proto3" json:"may_freeze,omitempty"`
 	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -3474,7 +3429,7 @@ type Observations struct {
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3441,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3454,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3593,11 +3548,11 @@ func (x *Observations) GetInvalid() []uint64 {
 	return nil
 }
 
-func (x *Observations) GetFrozen() []*Frozen {
+func (x *Observations) GetMayFreeze() bool {
 	if x != nil {
-		return x.Frozen
+		return x.MayFreeze
 	}
-	return nil
+	return false
 }
 
 func (x *Observations) GetApplied() uint64 {
@@ -3719,7 +3674,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3686,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3699,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3788,7 +3743,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3755,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3768,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3902,7 +3857,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3869,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +3882,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaStatus) GetRoomPercent() uint32 {
@@ -4224,7 +4179,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4191,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4204,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4301,7 +4256,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4268,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4281,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4383,7 +4338,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4350,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4363,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4450,7 +4405,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4417,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4430,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4505,7 +4460,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4472,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4485,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4581,7 +4536,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4548,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4561,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4889,7 +4844,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +4856,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +4869,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Asker) GetAccount() string {
@@ -4948,7 +4903,7 @@ type EraQuestion struct {
 
 func (x *EraQuestion) Reset() {
 	*x = EraQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +4915,7 @@ func (x *EraQuestion) String() string {
 func (*EraQuestion) ProtoMessage() {}
 
 func (x *EraQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +4928,7 @@ func (x *EraQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
 func (*EraQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EraQuestion) GetServices() []uint32 {
@@ -4995,7 +4950,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +4962,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +4975,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Eras) GetEras() []uint64 {
@@ -5055,7 +5010,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5067,7 +5022,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5080,7 +5035,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5107,7 +5062,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5074,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5087,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5161,7 +5116,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5128,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5141,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5222,7 +5177,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5189,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5202,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5298,7 +5253,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5265,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5278,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5412,7 +5367,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5379,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5392,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5459,7 +5414,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5426,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5439,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5522,7 +5477,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5489,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5502,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5601,7 +5556,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5568,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5581,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5649,7 +5604,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5661,7 +5616,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5674,7 +5629,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5715,7 +5670,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5682,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5695,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5767,7 +5722,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +5734,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +5747,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5820,7 +5775,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +5787,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5845,7 +5800,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5876,7 +5831,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5888,7 +5843,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5901,7 +5856,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5960,7 +5915,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5972,7 +5927,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5985,7 +5940,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6048,7 +6003,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6060,7 +6015,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6073,7 +6028,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Report) GetError() string {
@@ -6220,7 +6175,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6232,7 +6187,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6245,7 +6200,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Health) GetZone() string {
@@ -6431,7 +6386,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6443,7 +6398,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,7 +6411,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6511,7 +6466,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6523,7 +6478,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6536,7 +6491,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6565,7 +6520,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6532,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6545,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6661,7 +6616,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6673,7 +6628,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6686,7 +6641,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6912,7 +6867,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6924,7 +6879,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6937,7 +6892,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -6982,7 +6937,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6994,7 +6949,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7007,7 +6962,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7064,7 +7019,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7076,7 +7031,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7089,7 +7044,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7168,7 +7123,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7180,7 +7135,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7193,7 +7148,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7236,7 +7191,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7203,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7216,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7298,7 +7253,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7310,7 +7265,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7323,7 +7278,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7366,7 +7321,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7378,7 +7333,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7391,7 +7346,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7427,7 +7382,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7439,7 +7394,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7452,7 +7407,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7490,7 +7445,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7502,7 +7457,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7515,7 +7470,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7578,7 +7533,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7545,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7558,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7737,7 +7692,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7749,7 +7704,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7762,7 +7717,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7841,7 +7796,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7853,7 +7808,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7866,7 +7821,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7915,7 +7870,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7927,7 +7882,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7940,7 +7895,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8171,9 +8126,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keys\"\"\n" +
-	"\x06Frozen\x12\x12\n" +
-	"\x04move\x18\x01 \x01(\x04R\x04moveJ\x04\b\x02\x10\x03\"w\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\"w\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +
@@ -8205,7 +8158,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\x87\b\n" +
+	"\x06STAGED\x10\xac\x02\"\xfa\a\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8224,8 +8177,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"overloaded\x18\xb0\x02 \x01(\bR\n" +
 	"overloaded\x12+\n" +
 	"\x11round_trip_micros\x18\xae\x02 \x01(\rR\x0froundTripMicros\x12\x18\n" +
-	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
-	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
+	"\ainvalid\x18\f \x03(\x04R\ainvalid\x12\x1d\n" +
+	"\n" +
+	"may_freeze\x18H \x01(\bR\tmayFreeze\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
@@ -8244,7 +8198,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06secret\x18\xea\x02 \x01(\fR\x06secret\x12\x15\n" +
 	"\x05cores\x18\xf2\x02 \x01(\rR\x05coresB\a\n" +
 	"\x05_wallB\v\n" +
-	"\t_slowdownJ\x06\b\xad\x02\x10\xae\x02J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\t_slowdownJ\x06\b\xad\x02\x10\xae\x02J\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x15\x10\x16J\x04\bG\x10H\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
@@ -8690,7 +8644,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -8727,69 +8681,68 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Changes)(nil),                // 32: meridian.control.Changes
 	(*Held)(nil),                   // 33: meridian.control.Held
 	(*Seal)(nil),                   // 34: meridian.control.Seal
-	(*Frozen)(nil),                 // 35: meridian.control.Frozen
-	(*Prepared)(nil),               // 36: meridian.control.Prepared
-	(*Left)(nil),                   // 37: meridian.control.Left
-	(*Settled)(nil),                // 38: meridian.control.Settled
-	(*Release)(nil),                // 39: meridian.control.Release
-	(*Abort)(nil),                  // 40: meridian.control.Abort
-	(*Failed)(nil),                 // 41: meridian.control.Failed
-	(*Progress)(nil),               // 42: meridian.control.Progress
-	(*Observations)(nil),           // 43: meridian.control.Observations
-	(*Overtime)(nil),               // 44: meridian.control.Overtime
-	(*DiskCredit)(nil),             // 45: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),          // 46: meridian.control.ReplicaStatus
-	(*Delay)(nil),                  // 47: meridian.control.Delay
-	(*Ping)(nil),                   // 48: meridian.control.Ping
-	(*SlowReplica)(nil),            // 49: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 50: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 51: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 52: meridian.control.Question
-	(*Asker)(nil),                  // 53: meridian.control.Asker
-	(*EraQuestion)(nil),            // 54: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 55: meridian.control.Eras
-	(*FateQuestion)(nil),           // 56: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 57: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 58: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 59: meridian.control.LogPage
-	(*LogRecord)(nil),              // 60: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 61: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 62: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 63: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 64: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 65: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 66: meridian.control.Timeline
-	(*Addresses)(nil),              // 67: meridian.control.Addresses
-	(*HandOver)(nil),               // 68: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 71: meridian.control.Report
-	(*Health)(nil),                 // 72: meridian.control.Health
-	(*Clock)(nil),                  // 73: meridian.control.Clock
-	(*GatewayClock)(nil),           // 74: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 75: meridian.control.Backlog
-	(*Load)(nil),                   // 76: meridian.control.Load
-	(*Leading)(nil),                // 77: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 78: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 79: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 80: meridian.control.LongWait
-	(*Pool)(nil),                   // 81: meridian.control.Pool
-	(*Refused)(nil),                // 82: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 83: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 84: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 85: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 86: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 87: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 88: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 89: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 90: meridian.v1.Class
-	(*v1.Exported)(nil),            // 91: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 92: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
+	(*Prepared)(nil),               // 35: meridian.control.Prepared
+	(*Left)(nil),                   // 36: meridian.control.Left
+	(*Settled)(nil),                // 37: meridian.control.Settled
+	(*Release)(nil),                // 38: meridian.control.Release
+	(*Abort)(nil),                  // 39: meridian.control.Abort
+	(*Failed)(nil),                 // 40: meridian.control.Failed
+	(*Progress)(nil),               // 41: meridian.control.Progress
+	(*Observations)(nil),           // 42: meridian.control.Observations
+	(*Overtime)(nil),               // 43: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 44: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 45: meridian.control.ReplicaStatus
+	(*Delay)(nil),                  // 46: meridian.control.Delay
+	(*Ping)(nil),                   // 47: meridian.control.Ping
+	(*SlowReplica)(nil),            // 48: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 49: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 50: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 51: meridian.control.Question
+	(*Asker)(nil),                  // 52: meridian.control.Asker
+	(*EraQuestion)(nil),            // 53: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 54: meridian.control.Eras
+	(*FateQuestion)(nil),           // 55: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 56: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 57: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 58: meridian.control.LogPage
+	(*LogRecord)(nil),              // 59: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 60: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 61: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 62: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 63: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 64: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 65: meridian.control.Timeline
+	(*Addresses)(nil),              // 66: meridian.control.Addresses
+	(*HandOver)(nil),               // 67: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 68: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 69: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 70: meridian.control.Report
+	(*Health)(nil),                 // 71: meridian.control.Health
+	(*Clock)(nil),                  // 72: meridian.control.Clock
+	(*GatewayClock)(nil),           // 73: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 74: meridian.control.Backlog
+	(*Load)(nil),                   // 75: meridian.control.Load
+	(*Leading)(nil),                // 76: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 77: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 78: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 79: meridian.control.LongWait
+	(*Pool)(nil),                   // 80: meridian.control.Pool
+	(*Refused)(nil),                // 81: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 82: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 83: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 84: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 85: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 86: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 87: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 88: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 89: meridian.v1.Class
+	(*v1.Exported)(nil),            // 90: meridian.v1.Exported
+	(*v1.ClassMigration)(nil),      // 91: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 92: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 93: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 94: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 95: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 96: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8800,13 +8753,13 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	28,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
 	30,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
 	32,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	36,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	37,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	38,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	39,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	40,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	41,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	42,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	35,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	36,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	37,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	38,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	39,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	40,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	41,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
 	29,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	18,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
 	19,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
@@ -8825,87 +8778,86 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	90,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	89,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	91,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	92,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	90,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	91,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
 	34,  // 43: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	2,   // 44: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	42,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	35,  // 46: meridian.control.Observations.frozen:type_name -> meridian.control.Frozen
-	45,  // 47: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	44,  // 48: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	42,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	45,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	47,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	48,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	51,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	50,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	47,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	72,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
-	76,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	75,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	73,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	74,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	80,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	80,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	73,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	86,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	85,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	83,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	84,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	81,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	81,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	81,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	82,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	80,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	79,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	78,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	77,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	89,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	41,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	44,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	43,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	41,  // 48: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	44,  // 49: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	46,  // 50: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	47,  // 51: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	50,  // 52: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	49,  // 53: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	46,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	66,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	67,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	68,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	69,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	92,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	63,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	64,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	60,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	57,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	56,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	55,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	53,  // 66: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	52,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 68: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	87,  // 69: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	93,  // 70: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	62,  // 71: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 72: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 73: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	71,  // 74: meridian.control.Report.health:type_name -> meridian.control.Health
+	75,  // 75: meridian.control.Report.load:type_name -> meridian.control.Load
+	86,  // 76: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	94,  // 77: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	65,  // 78: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	61,  // 79: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	58,  // 80: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	95,  // 81: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 82: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	54,  // 83: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	74,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	72,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	73,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	79,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	48,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	48,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	79,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	72,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	85,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	84,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	82,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	83,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	80,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	80,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	80,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	81,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	79,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	78,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	77,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	76,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	88,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	96,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8950,9 +8902,9 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_Slowdown)(nil),
 	}
 	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[37].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[45].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -8969,17 +8921,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Fate)(nil),
 		(*Question_Eras)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[70].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   84,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

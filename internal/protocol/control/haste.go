@@ -17,5 +17,5 @@ func (m *Message) CanWait() bool {
 
 // CanWait reports whether a leader's news, which may be nil, is only of such steps.
 func (o *Observations) CanWait() bool {
-	return o == nil || len(o.Frozen)+len(o.Invalid)+len(o.Compiled)+len(o.Uncompiled) == 0 && o.Disk == nil && !o.PinImage
+	return o == nil || !o.MayFreeze && len(o.Invalid)+len(o.Compiled)+len(o.Uncompiled) == 0 && o.Disk == nil && !o.PinImage
 }

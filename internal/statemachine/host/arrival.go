@@ -21,18 +21,25 @@ type destinationEnd struct {
 	limits *limits.Move
 
 	arrivals   map[grid.MoveID]*arrival
+	copies     map[grid.MoveID]*arrival // those that each replica fetches, from the start of their mirrors
 	heldCopies map[grid.MoveID]*heldCopies
-	settling   map[grid.MoveID]uint64 // the index of the commit
-	finals     []*store.Duplicate     // see TakeFinals
-	sealedAt   uint64                 // the last entry that has brought a seal, since the host was loaded
-	hurriedAt  grid.Time              // see hurries
+	settling   map[grid.MoveID]takeover
+	finals     []*store.Duplicate // see TakeFinals
+	sealedAt   uint64             // the last entry that has brought a seal, since the host was loaded
+	hurriedAt  grid.Time          // see hurries
 }
 
 func newDestinationEnd(h *Host) destinationEnd {
 	return destinationEnd{
 		host: h, env: h.env, limits: h.moves,
-		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
+		arrivals: map[grid.MoveID]*arrival{}, copies: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]takeover{},
 	}
+}
+
+// A takeover is a committed move that is not yet settled.
+type takeover struct {
+	index uint64
+	inLog bool
 }
 
 // An arrival is the destination's side of a move.
@@ -60,6 +67,11 @@ type arrival struct {
 	copy    localCopy
 }
 
+// isFetched reports whether the replicas have anything to do for it.
+func (a *arrival) isFetched() bool {
+	return a.inRounds || !a.inLog && a.state >= movestate.FinishingCopy
+}
+
 func (e *destinationEnd) onExpect(m *control.Expect) {
 	move := grid.MoveID(m.Move)
 	if spare, ok := e.reserveDisk(m); !ok {
@@ -73,7 +85,8 @@ func (e *destinationEnd) onExpect(m *control.Expect) {
 		urgent: m.Urgent, state: movestate.Fetching,
 		service: e.host.newService(grid.ServiceID(m.Service), arrivedSpace(move)),
 	}
-	e.arrivals[move], e.host.tasksChanged = a, true
+	e.arrivals[move] = a
+	e.host.changeTasks(a.isFetched() || !e.host.toldMoving)
 	e.host.pinModule(a, m.Module)
 	if m.Staged {
 		a.state = movestate.FetchingAhead
@@ -85,7 +98,7 @@ func (e *destinationEnd) onExpect(m *control.Expect) {
 // reach enters a state, and tells the source.
 func (e *destinationEnd) reach(a *arrival, state movestate.Destination, word control.Ready_Stage) {
 	a.state.Enter(state)
-	e.host.tasksChanged = true
+	e.host.changeTasks(a.isFetched())
 	e.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
 }
 
@@ -145,9 +158,10 @@ func (e *destinationEnd) advanceArrivals(observations *control.Observations) {
 		return
 	}
 	for _, move := range inOrder(e.settling) {
-		if e.settling[move] <= observations.Applied {
-			delete(e.settling, move)
-			e.env.Store.Drop(keptSpace(move))
+		if t := e.settling[move]; t.index <= observations.Applied {
+			if delete(e.settling, move); !t.inLog {
+				e.env.Store.Drop(keptSpace(move))
+			}
 			e.host.tasksChanged = true
 			e.host.tellRegistry(&control.Message{Kind: &control.Message_Settled{Settled: &control.Settled{Move: uint64(move), Everyone: observations.Everyone}}})
 		}
@@ -174,13 +188,14 @@ func (e *destinationEnd) onMirror(from grid.GroupID, m *control.Mirror) {
 	if a == nil || a.source != from || a.state != movestate.AwaitingMirror {
 		return
 	}
-	a.inLog, e.host.tasksChanged = m.NoCopy && !a.inRounds, true
+	a.inLog = m.NoCopy && !a.inRounds
 	if start := m.Start.GetSourceIndex(); a.inLog {
 		a.state.Enter(movestate.Verifying)
 		a.copy.state, a.recordsFrom = copyVerified, start
 	} else {
 		a.state.Enter(movestate.FinishingCopy)
 		a.service.sum, a.through, a.copy.until = sumOf(m.Start), start, start
+		e.copies[a.move], e.host.tasksChanged = a, true
 	}
 }
 
@@ -222,21 +237,11 @@ func (e *destinationEnd) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	}
 	e.env.Note("destination sealed")
 	a.state.Enter(movestate.Prepared)
-	a.recordBytes, e.host.tasksChanged, e.sealedAt = recordBytes, true, e.env.Index
+	a.recordBytes, e.sealedAt = recordBytes, e.env.Index
+	e.host.changeTasks(a.isFetched())
 	e.expectCopies(a)
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: e.env.Index}
 	e.host.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
-}
-
-// hurries reports whether this entry is to run no handlers, because a frozen service waits for its output. Their calls run in the
-// next, which follows at once. While seals keep coming, most entries run their handlers all the same.
-func (e *destinationEnd) hurries(observations *control.Observations) bool {
-	carriesSeal := e.sealedAt == e.env.Index || len(observations.GetFrozen()) > 0
-	if !carriesSeal || !e.limits.HurryInterval.Reached(e.env.Now.Sub(e.hurriedAt)) {
-		return false
-	}
-	e.hurriedAt = e.env.Now
-	return true
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.
@@ -253,9 +258,8 @@ func (e *destinationEnd) takeOver(move grid.MoveID) {
 		e.env.Store.Own(a.service.space)
 		e.finals = append(e.finals, a.final(e.env.Index))
 	}
-	delete(e.arrivals, move)
-	e.host.unpinModule(move)
-	e.settling[move], e.host.tasksChanged = e.env.Index, true
+	e.removeArrival(move)
+	e.settling[move] = takeover{e.env.Index, a.inLog}
 	a.service.resumeClock()
 	e.host.adopt(a.service)
 	e.host.presumeStranded(a.service)
@@ -273,8 +277,13 @@ func (e *destinationEnd) abortArrival(move grid.MoveID) {
 		e.env.Note("partial copy freed")
 		e.env.Store.Drop(a.service.space)
 		e.dropCopies(move)
-		delete(e.arrivals, move)
-		e.host.unpinModule(move)
-		e.host.tasksChanged = true
+		e.removeArrival(move)
 	}
+}
+
+func (e *destinationEnd) removeArrival(move grid.MoveID) {
+	delete(e.arrivals, move)
+	delete(e.copies, move)
+	e.host.unpinModule(move)
+	e.host.tasksChanged = true
 }

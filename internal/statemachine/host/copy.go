@@ -131,7 +131,7 @@ type Claim struct {
 
 // TakeClaims returns, once, the claim about each copy that the changes have caught up with.
 func (e *destinationEnd) TakeClaims() (claims []Claim) {
-	for move, a := range e.arrivals {
+	for move, a := range e.copies {
 		if c := &a.copy; c.state == copyUnverified && a.state.IsFollowing() && (a.through >= max(c.newest, a.recordsFrom) || a.state == movestate.Prepared) {
 			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, c.whole, false})
 			c.state = copyVerifying
@@ -181,7 +181,7 @@ func (e *destinationEnd) Awaits(entry machine.Opened) Awaited {
 		return a != nil && a.state == movestate.Prepared && a.copy.state != copyVerified
 	}
 	lacksAny := false
-	for _, a := range e.arrivals {
+	for _, a := range e.copies {
 		lacksAny = lacksAny || lacks(a)
 	}
 	if !lacksAny {

@@ -76,7 +76,7 @@ func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *test
 		calls = append(calls, call(a, n+1, n, "set"))
 	}
 	g.stream(2, calls...)
-	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, WorkMicros: 48_000}
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, MayFreeze: true, WorkMicros: 48_000}
 	s, streams := g.host.rows[a].service, &g.host.env.Streams
 	for !s.frozen() {
 		if s.mail.Services.Len() == 0 {

@@ -17,7 +17,7 @@ import (
 func withFrozen(t *testing.T) *bench {
 	g := newBench(t)
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
-	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}}
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, MayFreeze: true}
 	g.ready(a, control.Ready_NEAR)
 	g.ready(a, control.Ready_VERIFIED)
 	g.expect(g.host.rows[a].service.frozen(), "true")
@@ -86,7 +86,7 @@ var closedToAll = &control.Access{Tenant: "acme"}
 func TestAServiceIsNotFrozenWithCallsWhoseResendsWouldBeShutOut(t *testing.T) {
 	g := newBench(t)
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
-	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}}
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, MayFreeze: true}
 	g.ready(a, control.Ready_NEAR)
 	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { // which waits for a lookup
 		return h.Call([]byte("nowhere"), []byte("m"), nil, nil, nil, 0)

@@ -36,7 +36,7 @@ func (h *Host) ExpectsCopies() bool { return len(h.heldCopies) > 0 }
 // TakenOver returns, in order, the moves whose services the last entry has taken over.
 func (h *Host) TakenOver() (moves []grid.MoveID) {
 	for _, move := range inOrder(h.settling) {
-		if h.settling[move] == h.env.Index {
+		if h.settling[move].index == h.env.Index {
 			moves = append(moves, move)
 		}
 	}

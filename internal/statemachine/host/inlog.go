@@ -48,7 +48,7 @@ type headway map[grid.GroupID]int64
 
 func (e *sourceEnd) headway() headway {
 	sent := headway{}
-	for _, d := range e.departures {
+	for _, d := range e.mirroring {
 		if d.state.IsSending() && d.state != movestate.Verified && d.offer.wentInLog() {
 			sent[d.destination] += d.unacked
 		}

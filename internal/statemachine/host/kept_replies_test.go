@@ -18,13 +18,10 @@ import (
 // freezeA has a frozen for move 1, to group 1, and returns what aborts that move.
 func (g *bench) freezeA() (abort func()) {
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
-	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}}
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, MayFreeze: true}
 	g.ready(a, control.Ready_NEAR)
 	g.ready(a, control.Ready_VERIFIED)
 	g.expect(g.host.rows[a].service.frozen(), "true")
-	g.observations.Frozen = []*control.Frozen{{Move: 1}} // with the seal out, it doesn't thaw by itself
-	g.apply(nil)
-	g.observations.Frozen = nil
 	return func() {
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode())
 	}

@@ -170,7 +170,7 @@ func (h *Host) observeMailboxes(to Observer) {
 			}
 		}
 	}
-	for _, d := range h.departures {
+	for _, d := range h.mirroring {
 		if s := d.service; s.frozen() {
 			box := timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Entry: h.env.Index, Peer: d.destination, Move: d.move}
 			box.Work, box.DueIn = d.firstWork()

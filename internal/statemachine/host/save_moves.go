@@ -27,8 +27,10 @@ func (h *Host) saveMoves(saved *layout.Host) (batches [][][]byte) {
 		saved.HeldCopies = append(saved.HeldCopies, &layout.HeldCopies{Move: uint64(move), Source: uint32(c.source), Ended: c.ended, Waiting: c.waiting.messages})
 	}
 	saved.Settling, saved.OldCopies = map[uint64]uint64{}, map[uint64]*layout.OldCopy{}
-	for move, index := range h.settling {
-		saved.Settling[uint64(move)] = index
+	for _, move := range inOrder(h.settling) {
+		if saved.Settling[uint64(move)] = h.settling[move].index; h.settling[move].inLog {
+			saved.SettlingInLog = append(saved.SettlingInLog, uint64(move))
+		}
 	}
 	for move, old := range h.oldCopies {
 		saved.OldCopies[uint64(move)] = &layout.OldCopy{Space: uint64(old.space), Offer: old.offer.save(), FreeAt: int64(old.freeAt), Sum: layout.SumOf(old.sum)}
@@ -53,7 +55,8 @@ func (h *Host) loadMoves(saved *layout.Host, r *wire.Reader) {
 		h.heldCopies[grid.MoveID(held.Move)] = c
 	}
 	for move, index := range saved.Settling {
-		h.settling[grid.MoveID(move)] = index
+		_, inLog := slices.BinarySearch(saved.SettlingInLog, move)
+		h.settling[grid.MoveID(move)] = takeover{index, inLog}
 	}
 	for move, old := range saved.OldCopies {
 		h.oldCopies[grid.MoveID(move)] = &oldCopy{space: store.SpaceID(old.Space), offer: loadOffer(old.Offer), freeAt: grid.Time(old.FreeAt), sum: old.Sum.Load()}
@@ -96,7 +99,7 @@ func (h *Host) loadDeparture(saved *layout.Departure, r *wire.Reader) {
 		d.service.mail.Count(message, +1)
 	}
 	d.mirror = loadMirror(saved.Mirror, backlogSpace(d))
-	h.departures[d.move], d.service.leaving = d, d
+	h.addDeparture(d)
 }
 
 func (m *mirror) save() *layout.Mirror {
@@ -148,5 +151,8 @@ func (h *Host) loadArrival(saved *layout.Arrival, batches [][]byte) {
 	a.service = h.newService(grid.ServiceID(saved.Service), h.loadPin(a.move))
 	a.service.sum = saved.Sum.Load()
 	h.arrivals[a.move] = a
+	if !a.inLog && a.state >= movestate.FinishingCopy {
+		h.copies[a.move] = a
+	}
 	h.loadCopy(a, saved.Copy, batches)
 }

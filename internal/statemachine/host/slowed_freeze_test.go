@@ -18,7 +18,7 @@ func TestASlowedServiceIsFrozenThoughItsLastWritesFillBatches(t *testing.T) {
 	g.host.rows[a].service.usage.calls = 1 // as a tenant's service has, so that it writes two records
 	g.ready(a, control.Ready_NEAR)
 	g.ready(a, control.Ready_VERIFIED)
-	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}}
+	g.observations = &control.Observations{Reachable: []uint32{1, uint32(grid.Registry)}, MayFreeze: true}
 	g.client(1, g.now, "set")
 	for range 200 {
 		g.wait(time.Millisecond)

@@ -91,7 +91,7 @@ func (h *Host) refuseForDisks(a *arrival) {
 // WaitingBytes returns about how much every checkpoint must hold beside the streams and the store's changes.
 func (h *Host) WaitingBytes() int64 {
 	bytes := int64(h.waitingMemory().Used)
-	for _, a := range h.arrivals {
+	for _, a := range h.copies {
 		if a.copy.state == copyFetching {
 			bytes += a.copy.heldBytes
 		}
@@ -139,12 +139,12 @@ func (h *Host) streamPool() admission.Pool {
 }
 
 // fitBacklogs gives up the moves with the longest backlogs, until the disks have room for the rest.
-func (h *Host) fitBacklogs(moves []grid.MoveID) {
+func (h *Host) fitBacklogs() {
 	for {
 		var longest *departure
 		stored := int64(0)
-		for _, move := range moves {
-			if d := h.departures[move]; d.mirror != nil {
+		for _, d := range h.mirroring {
+			if d.mirror != nil {
 				if stored += d.mirror.storedBytes; longest == nil || d.mirror.storedBytes > longest.mirror.storedBytes {
 					longest = d
 				}

@@ -37,6 +37,9 @@ func (e *destinationEnd) reserveDisk(m *control.Expect) (spare int64, ok bool) {
 			needed += a.bytes
 		}
 	}
+	if fits() {
+		return spare, true
+	}
 	for _, move := range slices.Backward(inOrder(e.arrivals)) {
 		switch a := e.arrivals[move]; {
 		case m.Staged || fits():

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/movestate"
 	"meridian/internal/storage/diskspace"
@@ -27,8 +26,6 @@ type Tasks struct {
 	Lacking []uint64
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
-	// Frozen lists, in order, the moves of which the leader is to say when they may be sealed.
-	Frozen []*control.Frozen
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -64,6 +61,9 @@ type Offer struct {
 	Reader   grid.GroupID // the destination, and no other group may read it
 }
 
+// mayBeFetched is false for a service that goes through the log, and until its mirror starts for any that has no rounds.
+func (o Offer) mayBeFetched() bool { return !o.wentInLog() }
+
 // A Check says what this replica has of a move's copy.
 type Check struct {
 	Move     grid.MoveID
@@ -80,10 +80,14 @@ type Check struct {
 func (h *Host) offers() map[grid.MoveID]Offer {
 	offers := map[grid.MoveID]Offer{}
 	for move, d := range h.departures {
-		offers[move] = d.offer
+		if d.offer.mayBeFetched() {
+			offers[move] = d.offer
+		}
 	}
 	for move, old := range h.oldCopies {
-		offers[move] = old.offer
+		if old.offer.mayBeFetched() {
+			offers[move] = old.offer
+		}
 	}
 	return offers
 }
@@ -112,6 +116,10 @@ func (h *Host) track() {
 	h.env.Store.Track(spaces)
 }
 
+// changeTasks is for a step that may be no news to the replicas. New tasks cost each of them a wait for the commit and a status,
+// and the leader a review.
+func (h *Host) changeTasks(news bool) { h.tasksChanged = h.tasksChanged || news }
+
 // Tasks returns the tasks if they have changed since it was last called, and otherwise nil.
 func (h *Host) Tasks() *Tasks {
 	if !h.tasksChanged {
@@ -119,24 +127,23 @@ func (h *Host) Tasks() *Tasks {
 	}
 	h.tasksChanged = false
 	c := &Tasks{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}, Sealed: map[grid.MoveID]*store.Duplicate{}}
-	for _, move := range inOrder(h.departures) {
-		d := h.departures[move]
+	for _, d := range h.departures {
 		if c.Moving = c.Moving || d.state != movestate.Staged; d.state.IsStaged() {
 			continue
 		}
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
-		if d.state == movestate.Frozen {
-			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move)})
+	}
+	var fetched []grid.MoveID
+	for move, a := range h.arrivals {
+		if c.Moving = c.Moving || a.state != movestate.KeepingFresh; a.isFetched() {
+			fetched = append(fetched, move)
 		}
 	}
-	for _, move := range inOrder(h.arrivals) {
+	slices.Sort(fetched)
+	for _, move := range fetched {
 		a := h.arrivals[move]
-		c.Moving = c.Moving || a.state != movestate.KeepingFresh
-		if a.inLog {
-			continue
-		}
 		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
-		if fetching && a.state != movestate.Refused && (a.state >= movestate.FinishingCopy || a.inRounds) {
+		if fetching && a.state != movestate.Refused {
 			c.Copies = append(c.Copies, Copy{
 				Move: move, Source: a.source, Space: a.service.space, Bytes: a.bytes, BytesPerSecond: a.bytesPerSecond, Paused: a.paused, Load: a.load,
 				Until: a.copy.until, Sealed: a.state == movestate.Prepared, Urgent: a.urgent, Staged: a.state.IsStaged(), KeptFresh: a.state == movestate.KeepingFresh,
@@ -153,9 +160,12 @@ func (h *Host) Tasks() *Tasks {
 			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.state == movestate.AwaitingSeal, a.paused, h.residences.awaitedBy(move) != nil})
 		}
 	}
-	for move, index := range h.settling {
-		c.Reached, c.Kept[move] = append(c.Reached, index), keptSpace(move)
+	for move, t := range h.settling {
+		if c.Reached = append(c.Reached, t.index); !t.inLog {
+			c.Kept[move] = keptSpace(move)
+		}
 	}
+	h.toldMoving = c.Moving
 	slices.Sort(c.Reach)
 	slices.Sort(c.Reached)
 	c.Reach, c.Reached = slices.Compact(c.Reach), slices.Compact(c.Reached)

@@ -328,7 +328,8 @@ func (g *twins) grant(rank diskspace.Rank, spare int64) {
 // idle reports whether no leader would make an entry.
 func (g *twins) idle(now grid.Time) bool {
 	news := slices.ContainsFunc(g.inbox[:], func(waiting [][]byte) bool { return len(waiting) > 0 })
-	return now < g.wake && !news && g.observations.Disk == nil && g.replicas[0].machine.StreamBytes()+len(g.calls)+len(g.tasks.Checks)+len(g.tasks.Frozen) == 0
+	return now < g.wake && !news && g.observations.Disk == nil && !g.replicas[0].host.WantsToFreeze() &&
+		g.replicas[0].machine.StreamBytes()+len(g.calls)+len(g.tasks.Checks) == 0
 }
 
 // entry has a group's twins apply one with some of what waits for them.
@@ -354,7 +355,7 @@ func (p *play) entry(g *twins) {
 		observations.WorkMicros = 3000
 	}
 	if p.calm || p.IntN(3) == 0 {
-		observations.Frozen = g.tasks.Frozen
+		observations.MayFreeze = g.replicas[0].host.WantsToFreeze()
 	}
 	for _, check := range g.tasks.Checks {
 		observations.Verified = append(observations.Verified, uint64(check.Move))

@@ -194,6 +194,7 @@ type Host struct {
 	Settling      map[uint64]uint64      `protobuf:"bytes,45,rep,name=settling,proto3" json:"settling,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                   // by move
 	OldCopies     map[uint64]*OldCopy    `protobuf:"bytes,46,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by move
 	HurriedAt     int64                  `protobuf:"varint,47,opt,name=hurried_at,json=hurriedAt,proto3" json:"hurried_at,omitempty"`
+	SettlingInLog []uint64               `protobuf:"varint,48,rep,packed,name=settling_in_log,json=settlingInLog,proto3" json:"settling_in_log,omitempty"` // those of the settling moves that had no copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +381,13 @@ func (x *Host) GetHurriedAt() int64 {
 		return x.HurriedAt
 	}
 	return 0
+}
+
+func (x *Host) GetSettlingInLog() []uint64 {
+	if x != nil {
+		return x.SettlingInLog
+	}
+	return nil
 }
 
 // Service is what few services have, of the state that stays with the group when a service moves.
@@ -1712,7 +1720,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\brevivals\x18\x05 \x01(\rR\brevivals\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12(\n" +
-	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\x9c\n" +
+	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\xc4\n" +
 	"\n" +
 	"\x04Host\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12/\n" +
@@ -1747,7 +1755,8 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\n" +
 	"old_copies\x18. \x03(\v2$.meridian.layout.Host.OldCopiesEntryR\toldCopies\x12\x1d\n" +
 	"\n" +
-	"hurried_at\x18/ \x01(\x03R\thurriedAt\x1aU\n" +
+	"hurried_at\x18/ \x01(\x03R\thurriedAt\x12&\n" +
+	"\x0fsettling_in_log\x180 \x03(\x04R\rsettlingInLog\x1aU\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.ServiceR\x05value:\x028\x01\x1aW\n" +

@@ -25,9 +25,9 @@ const (
 	Draining
 	// Following means that each entry's writes are sent at once, while the destination compares its copies with the digest.
 	Following
-	// Verified means that the copies match. The next batch that empties the backlog is the last.
+	// Verified means that the copies match. A batch that empties the backlog just as the registry has answered is the last.
 	Verified
-	// Frozen means that the service doesn't run. The source may still thaw it by itself.
+	// Frozen means that the service doesn't run. It is sealed when that entry ends. Only an earlier release has saved this state.
 	Frozen
 	// Sealed means that the final digest has been sent, so the move may have been committed.
 	Sealed

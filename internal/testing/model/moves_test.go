@@ -139,7 +139,8 @@ func (q *queue) take(i int8) message {
 type slot struct {
 	owner, epoch               int8
 	running, frozen, readySent bool
-	sealDue                    bool // the source has yet to hear from the registry since the freeze
+	verified                   bool // the source runs the service until it hears from the registry
+	sealDue                    bool // the seal follows the freeze, behind any number of copies
 	leaving, arriving, peer    int8
 	state, staged              service
 	held, copied               queue
@@ -251,7 +252,7 @@ func (w *state) applyAtGroup(g int8, m message) {
 		s.arriving, s.peer, s.readySent = m.move, m.toward, false
 	case ready:
 		if s.leaving == m.move {
-			s.running, s.frozen, s.sealDue = false, true, true
+			s.verified = true
 		}
 	case seal:
 		if s.arriving == m.move {
@@ -343,8 +344,14 @@ func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 					w.streams[registry][g].push(message{kind: expect, svc: svc, move: w.moves, toward: r.owner})
 				})
 			}
+			if s := &w.slots[g][svc]; s.verified {
+				offer(step{"%[1]v hears from the registry, and freezes the service for %[2]v", end(g), end(s.peer), 0, false}, func(w *state) {
+					s := &w.slots[g][svc]
+					s.verified, s.running, s.frozen, s.sealDue = false, false, true, true
+				})
+			}
 			if s := &w.slots[g][svc]; s.sealDue {
-				offer(step{"%[1]v hears from the registry, and %[2]v is sent the seal", end(g), end(s.peer), 0, false}, func(w *state) {
+				offer(step{"%[1]v sends %[2]v the seal", end(g), end(s.peer), 0, false}, func(w *state) {
 					w.slots[g][svc].sealDue = false
 					w.streams[g][s.peer].push(message{kind: seal, svc: svc, move: s.leaving, state: s.state})
 				})

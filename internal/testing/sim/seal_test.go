@@ -9,7 +9,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// The seal waits for the registry to be heard, and for a majority of the source to have run it. No message marks the start of that wait,
+// The seal waits for a majority of the source to have run the entry that freezes. No message marks the start of that wait,
 // so no ambush of a seed is laid there.
 func TestFaultsBetweenTheFreezeAndTheSeal(t *testing.T) {
 	t.Parallel()

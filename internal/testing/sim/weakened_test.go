@@ -50,8 +50,8 @@ func TestAFrozenServiceDoesNotWaitForARegistryThatIsDown(t *testing.T) {
 	})
 }
 
-// The registry goes down while the source still takes it for reachable. So the service is frozen, but never sealed.
-func TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself(t *testing.T) {
+// The registry goes down while the source still takes it for reachable. It gives no answer, so the service is never frozen.
+func TestAServiceIsNotFrozenJustAfterTheRegistryWentDown(t *testing.T) {
 	scenario(t, calm(2, 3), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.fill(c, 100<<10)
@@ -60,11 +60,15 @@ func TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself(t *testin
 		s.watch.promptly = phaseChecked
 		s.when(phaseChecked, func(*sighting) { restart = s.cutPower(s.registry.members) })
 		id := s.startMove(c, 1)
-		s.expectEvent("source frozen")
-		s.expectServed(c, testservice.Task{Writes: 1}, 10*time.Second)
+		s.awaitPhase(id, phaseChecked)
+		for range 100 {
+			s.expectServed(c, testservice.Task{Writes: 1}, 100*time.Millisecond)
+			s.pass(100 * time.Millisecond)
+		}
+		s.expect(s.reached["event: source frozen"] == 0, "the service has been frozen")
 		stop()
 		restart()
-		s.expectAborted(id)
+		s.expectDone(id)
 	})
 }
 

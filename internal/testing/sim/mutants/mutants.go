@@ -353,8 +353,8 @@ var wideMutants = []mutant{
 		"",
 	}, {
 		"internal/statemachine/host/arrival.go",
-		"e.settling[move] <= observations.Applied",
-		"e.settling[move] < e.env.Index",
+		"t.index <= observations.Applied",
+		"t.index < e.env.Index",
 	}}},
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
