@@ -10,7 +10,7 @@ import (
 // are ready still run, and they are frozen in the entry that logs its answer (host/freeze.go). Only a registry that goes down between
 // that answer and its decision strands them.
 //
-// Two answers are logged at least Move.FreezeInterval apart. A lone move doesn't wait for that, and many are frozen in waves.
+// Two answers are logged at least Move.WaveInterval apart. A lone move doesn't wait for that, and many are frozen in waves.
 
 // freezes belong to a leader.
 type freezes struct {
@@ -32,7 +32,7 @@ func (l *leader) reviewFreezes() {
 	f, r, now := &l.freezes, l.r, l.r.world.Elapsed()
 	if f.wanted && now >= f.askAt && l.streamSender.heardSince(grid.Registry, f.askAt) {
 		l.observations.note().MayFreeze = true
-		f.askAt = now + r.cfg.Limits.Move.FreezeInterval.Use()
+		f.askAt = now + r.cfg.Limits.Move.WaveInterval.Use()
 	}
 	if f.wanted && now < f.askAt && !f.timer {
 		f.timer = true

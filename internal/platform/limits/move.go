@@ -36,9 +36,9 @@ type Move struct {
 	DrainBurst Duration `default:"8ms" draw:"2ms.."`
 	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
 	DrainInterval Duration `default:"2ms" draw:"100us..20ms"`
-	// FreezeInterval is the time between two waves of freezes. It is also the longest between entries while a move waits only for
-	// an answer from the registry and the destination.
-	FreezeInterval Duration `default:"25ms" draw:"1ms.."`
+	// WaveInterval is the time between two waves of freezes, and in a large order between two of beginnings. It is also the longest
+	// between entries while a move waits only for an answer from the registry and the destination.
+	WaveInterval Duration `default:"25ms" draw:"1ms.."`
 	// HurryInterval is the least time between two entries that run no handlers because they carry a seal.
 	HurryInterval Duration `default:"25ms" draw:"5ms.."`
 	// ReportInterval is the time between a source's reports to the registry.

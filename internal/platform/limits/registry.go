@@ -35,8 +35,8 @@ type Registry struct {
 	MaxGroupServices Count `default:"131072" draw:"64.."`
 	// MaxActiveMoves is how many moves may be under way or queued.
 	MaxActiveMoves Count `default:"50000" draw:"1.."`
-	// ReviewedPerMs is how many of those make the pause between two looks at all of them a millisecond longer.
-	ReviewedPerMs Count `default:"512" draw:"1.."`
+	// ReviewedPerMs is how many of those make the pause between two waves of beginnings a millisecond longer, up to Move.WaveInterval.
+	ReviewedPerMs Count `default:"32" draw:"1.."`
 	// MaxEndedMoves is how many ended moves are remembered.
 	MaxEndedMoves Entries `default:"100000" draw:"1.."`
 	// ForgetMoves is how many more may gather before the oldest are forgotten together.

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -427,7 +426,7 @@ func TestAmongThousandsOfMovesMostEntriesReviewNoneAndANewOrderDoesNotWait(t *te
 	for _, b := range begins() {
 		failures = h.slice(failures, (b.Service-1)%8, &control.Message{Kind: &control.Message_Failed{Failed: &control.Failed{Move: b.Move}}})
 	}
-	if h.apply(failures); len(begins()) > 0 || h.wake.Sub(h.now) > 4*time.Millisecond {
+	if h.apply(failures); len(begins()) > 0 || h.wake.Sub(h.now) > defaults.Move.WaveInterval.Get() {
 		t.Fatalf("moves have begun before the pause was over, or it lasts %v", h.wake.Sub(h.now))
 	}
 	h.now = h.wake

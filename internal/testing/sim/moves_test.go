@@ -266,7 +266,7 @@ func TestAMoveDoesNotAddToItsOwnBacklog(t *testing.T) {
 	shape.limits = func(l *limits.Set) {
 		l.Move.WindowBytes.Set(1 << 10)
 		l.Move.BatchBytes.Set(1 << 10)
-		l.Move.FreezeInterval.Set(time.Millisecond)
+		l.Move.WaveInterval.Set(time.Millisecond)
 		l.Replica.AckDelay.Set(30 * time.Millisecond)
 	}
 	scenario(t, shape, func(s *simulation) { s.expectPromptMoveUnder(testservice.Task{Keys: 50, Writes: 3, ValueBytes: 200}) })

@@ -4,43 +4,76 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/moves/schedule"
 	"meridian/internal/statemachine/registry/record"
 )
 
-// admit has the scheduler say which moves run, and tells their ends.
-func (c *Coordinator) admit() {
-	moves, jobs := c.Active(), c.jobs[:0]
-	queued := map[schedule.Queue]int{}
-	for i, m := range moves {
-		v := m.View
-		job := schedule.Job{
-			Index: i, Order: v.Order, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
-			Staged: v.Staged, Precopied: m.Precopied, Urgent: m.Urgent, Throttled: v.RateLimit != 0,
-			Halting: m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard)),
-		}
-		queue, ok := schedule.QueueOf(c.limits, &job), false
-		if !m.Admitted && Undecided(m) && queued[queue] > c.limits.RoomMoves.Get() {
-			continue // those ahead of it would fill the room
-		}
+// admit has the scheduler say which moves run, and tells their ends. It reports whether a queued move waits for something that has a timeout.
+func (c *Coordinator) admit() (blocked bool) {
+	jobs := c.jobs[:0]
+	c.underWay.Scan(func(_ uint64, m *record.Move) bool {
+		job, ok := jobOf(m), false
+		job.Halting = m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard))
 		if job.State, ok = c.jobState(m); ok {
-			if jobs = append(jobs, job); job.State == schedule.Waiting {
-				queued[queue]++
+			jobs = append(jobs, job)
+		}
+		return true
+	})
+	for key, line := range c.queued { // the scheduler puts those that wait in order
+		next := c.walk(line, &blocked)
+		for range key.Shown(c.limits) {
+			job, ok := next()
+			if !ok {
+				break
 			}
+			jobs = append(jobs, job)
 		}
 	}
-	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns(moves))
-	for _, i := range hold {
+	hold, start := schedule.Decide(c.limits, jobs, c.slowdowns())
+	for _, id := range hold {
 		c.env.Note("copy held for a better one")
-		moves[i].Admitted = false
-		c.reschedule(moves[i], c.pace)
+		m := c.move(uint64(id))
+		m.Admitted = false
+		c.reschedule(m, c.pace)
 	}
-	for _, i := range start {
-		c.reschedule(moves[i], c.start)
+	for _, id := range start {
+		c.reschedule(c.move(uint64(id)), c.start)
 	}
 	c.jobs = jobs
+	return blocked
+}
+
+func jobOf(m *record.Move) schedule.Job {
+	v := m.View
+	return schedule.Job{
+		Index: int(v.Id), Order: v.Order, Source: v.Source, Destination: v.Destination, Bytes: v.Bytes, Load: m.Load,
+		Staged: v.Staged, Precopied: m.Precopied, Urgent: m.Urgent, Throttled: v.RateLimit != 0,
+	}
+}
+
+// walk returns a function that gives a line's next move that waits only for room.
+func (c *Coordinator) walk(line *btree.BTreeG[place], blocked *bool) (next func() (schedule.Job, bool)) {
+	at := 0
+	next = func() (schedule.Job, bool) {
+		for ; at < line.Len(); at++ {
+			p, _ := line.GetAt(at)
+			obstacle := c.obstacle(p.move)
+			if obstacle == noObstacle {
+				job := jobOf(p.move)
+				job.Behind, at = next, at+1
+				return job, true
+			}
+			if *blocked = *blocked || obstacle > heldForRollout; obstacle != moduleNotCompiled { // any other is the whole line's
+				break
+			}
+		}
+		return schedule.Job{}, false
+	}
+	return next
 }
 
 // reschedule takes a step for the scheduler. That doesn't put off the timeout of a copy whose source is silent, or other
@@ -61,15 +94,15 @@ func (c *Coordinator) slowDown(group, percent uint32) {
 
 // slowdowns returns the percentages by group. It forgets that of a group which has had no moves for a while, as its leader has.
 // A leader that has any move, even a paused one, doesn't repeat itself, however long the registry's clock has stood still.
-func (c *Coordinator) slowdowns(moves []*record.Move) map[uint32]uint32 {
+func (c *Coordinator) slowdowns() map[uint32]uint32 {
 	var begun, queued [grid.Registry + 1]bool
-	for _, m := range moves {
-		if v := m.View; v.Phase == apiv1.Phase_PHASE_QUEUED {
-			queued[v.Source], queued[v.Destination] = true, true
-		} else if !v.Ready {
-			begun[v.Source], begun[v.Destination] = true, true
-		}
+	for line := range c.queued {
+		queued[line.Source], queued[line.Destination] = true, true
 	}
+	c.underWay.Scan(func(_ uint64, m *record.Move) bool {
+		begun[m.View.Source], begun[m.View.Destination] = true, true
+		return true
+	})
 	c.state.Slowdowns = slices.DeleteFunc(c.state.Slowdowns, func(s *record.Slowdown) bool {
 		return !begun[s.Group] && c.limits.SilentAfter.Reached(time.Duration(c.state.Stamp-s.Needed))
 	})

@@ -26,10 +26,20 @@ type ledger struct {
 
 	active    btree.Map[uint64, *record.Move] // those that have not ended
 	byService map[uint32]*record.Move         // the same
+	lines
 }
 
 // Active returns the moves that have not ended, oldest first.
 func (l *ledger) Active() []*record.Move { return l.active.Values() }
+
+// after returns the first of those with a higher id, or nil.
+func (l *ledger) after(id uint64) (next *record.Move) {
+	l.active.Ascend(id+1, func(_ uint64, m *record.Move) bool {
+		next = m
+		return false
+	})
+	return next
+}
 
 // Len counts them.
 func (l *ledger) Len() int { return l.active.Len() }
@@ -40,11 +50,13 @@ func (l *ledger) Of(service uint32) *record.Move { return l.byService[service] }
 func (l *ledger) add(m *record.Move) {
 	l.active.Set(m.View.Id, m)
 	l.byService[m.Service] = m
+	l.sort(l.limits, m)
 }
 
 // keep saves a change to a move that has not ended.
 func (l *ledger) keep(m *record.Move) {
 	m.View.Sequence = l.env.Index
+	l.sort(l.limits, m)
 	l.records.Put(record.Key(record.ActiveMoveKeys, m.View.Id), m)
 }
 
@@ -52,6 +64,7 @@ func (l *ledger) keep(m *record.Move) {
 func (l *ledger) archive(m *record.Move) {
 	l.active.Delete(m.View.Id)
 	delete(l.byService, m.Service)
+	l.remove(m.View.Id)
 	l.records.Delete(record.Key(record.ActiveMoveKeys, m.View.Id))
 	l.state.EndedMoves++
 	l.file(m)

@@ -2,7 +2,7 @@
 //
 // An order is launched here, and its moves wait until package schedule gives them room (admit.go). Each then follows the
 // messages of its two ends (steps.go), unless it times out (timeouts.go). A staged move stops at a verified copy, until a later order
-// finishes it (staged.go). The ledger keeps them all.
+// finishes it (staged.go). The ledger keeps them all, and those that wait stand in lines (lines.go).
 package moves
 
 import (
@@ -43,7 +43,7 @@ type Coordinator struct {
 
 // Load returns the coordinator of the moves that are stored.
 func Load(env *machine.Env, records record.Store, state *record.State, g Grid) *Coordinator {
-	c := &Coordinator{grid: g, ledger: ledger{env: env, limits: &env.Limits.Registry, records: records, state: state, byService: map[uint32]*record.Move{}}}
+	c := &Coordinator{grid: g, ledger: ledger{env: env, limits: &env.Limits.Registry, records: records, state: state, byService: map[uint32]*record.Move{}, lines: newLines()}}
 	for m := range record.Each[record.Move](records, record.Key(record.ActiveMoveKeys), nil) {
 		c.add(m)
 	}
@@ -133,10 +133,10 @@ func (c *Coordinator) Release(m *record.Move) {
 
 // Advance ends an entry. It returns when the moves need the next, and whether any needs the registry's clock to go on.
 //
-// A review takes time for each move, and frozen services wait for the registry's entries. So the more moves there are, the longer is
-// the pause between two reviews. An order that is new doesn't wait for that.
+// Moves that begin together share the entries and frames of all their steps. So the more moves there are, the longer is the pause between
+// two reviews, and the larger the wave that each begins. An order that is new doesn't wait for that.
 func (c *Coordinator) Advance() (wake grid.Time, timed bool) {
-	pause := time.Duration(c.Len()/c.limits.ReviewedPerMs.Get()) * time.Millisecond
+	pause := min(time.Duration(c.Len()/c.limits.ReviewedPerMs.Get())*time.Millisecond, c.env.Limits.Move.WaveInterval.Get())
 	due := grid.Time(c.state.ReviewedAt).Add(pause)
 	if pause > 0 && c.env.Now < due {
 		c.limits.ReviewedPerMs.Use()
@@ -144,21 +144,13 @@ func (c *Coordinator) Advance() (wake grid.Time, timed bool) {
 	}
 	c.state.ReviewedAt = int64(c.env.Now)
 	c.expire()
-	c.admit()
+	blocked := c.admit()
 	c.forgetOldMoves()
-	return grid.Never, c.any(c.timed)
+	return grid.Never, blocked || c.timed()
 }
 
 // Busy reports whether any move may change soon.
-func (c *Coordinator) Busy() bool { return c.any(func(m *record.Move) bool { return !m.View.Ready }) }
-
-func (c *Coordinator) any(is func(*record.Move) bool) (found bool) {
-	c.active.Scan(func(_ uint64, m *record.Move) bool {
-		found = is(m)
-		return !found
-	})
-	return found
-}
+func (c *Coordinator) Busy() bool { return c.underWay.Len()+len(c.queued) > 0 }
 
 // since returns how much time has surely passed since a reading of the registry's clock.
 func (c *Coordinator) since(clock int64) time.Duration { return time.Duration(c.state.Clock - clock) }

@@ -259,6 +259,6 @@ func Timestamp(env *machine.Env) *timestamppb.Timestamp {
 
 // gotOn starts a move's timeout afresh.
 func (c *Coordinator) gotOn(m *record.Move) {
-	m.Heard = c.state.Clock
+	m.Heard, c.state.MovesHeard = c.state.Clock, c.state.Clock
 	c.keep(m)
 }

@@ -8,27 +8,51 @@ import (
 	"meridian/internal/statemachine/registry/record"
 )
 
+// sweptMoves is at how many of the queued moves one review looks, to see if their time is up.
+const sweptMoves = 512
+
 // expire ends the moves whose time is up.
 func (c *Coordinator) expire() {
-	soonest := min(c.limits.MaxIdle.Get(), c.limits.MaxCompile.Get())
-	for _, m := range c.Active() {
-		if !m.Admitted && !m.Settled && m.View.Phase < apiv1.Phase_PHASE_FROZEN && c.since(m.Heard) < soonest {
-			continue // thousands may be queued, and asking what each waits for takes long
-		}
-		switch waited, waitLimit := c.waitLimit(m); {
-		case waitLimit == nil || !waitLimit.Reached(waited):
-		case m.Settled:
-			c.end(m, apiv1.Phase_PHASE_DONE)
-		default:
-			c.Abort(m, "waited %v for %s", waitLimit.Get(), c.waitingFor(m))
+	for _, m := range c.underWay.Values() {
+		c.expireOne(m)
+	}
+	if len(c.queued) == 0 {
+		return
+	}
+	for looked, wrapped := 0, c.state.SweptTo == 0; looked < sweptMoves; {
+		m := c.after(c.state.SweptTo)
+		if c.state.SweptTo = m.GetView().GetId(); m == nil && wrapped {
+			return
+		} else if m == nil {
+			wrapped = true
+		} else if m.View.Phase != apiv1.Phase_PHASE_QUEUED || !c.expireOne(m) {
+			looked++
 		}
 	}
 }
 
-// timed reports whether time has yet to tell what becomes of a move, or if it is stuck.
-func (c *Coordinator) timed(m *record.Move) bool {
-	waited, waitLimit := c.waitLimit(m)
-	return waitLimit != nil || !c.limits.StalledAfter.Reached(waited)
+// expireOne reports whether it has ended the move.
+func (c *Coordinator) expireOne(m *record.Move) bool {
+	switch waited, waitLimit := c.waitLimit(m); {
+	case waitLimit == nil || !waitLimit.Reached(waited):
+		return false
+	case m.Settled:
+		c.end(m, apiv1.Phase_PHASE_DONE)
+	default:
+		c.Abort(m, "waited %v for %s", waitLimit.Get(), c.waitingFor(m))
+	}
+	return true
+}
+
+// timed reports whether time has yet to tell what becomes of a move that is under way, or if any is stuck.
+func (c *Coordinator) timed() bool {
+	timed := c.Len() > 0 && !c.limits.StalledAfter.Reached(c.since(c.state.MovesHeard))
+	c.underWay.Scan(func(_ uint64, m *record.Move) bool {
+		_, waitLimit := c.waitLimit(m)
+		timed = timed || waitLimit != nil
+		return !timed
+	})
+	return timed
 }
 
 // waitLimit returns how long a move has waited, and how long it may; or nil if it may wait for ever.

@@ -39,6 +39,8 @@ type State struct {
 	LossesUntold     bool                   `protobuf:"varint,341,opt,name=losses_untold,json=lossesUntold,proto3" json:"losses_untold,omitempty"` // some group may lack them: see registry/losses.go
 	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`   // of the latest order that has spoken for every service: see overtaking.go
 	ReviewedAt       int64                  `protobuf:"varint,491,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`       // the stamp of the entry that last looked at all moves
+	SweptTo          uint64                 `protobuf:"varint,640,opt,name=swept_to,json=sweptTo,proto3" json:"swept_to,omitempty"`                // the last move of which a review has asked whether it has been queued too long
+	MovesHeard       int64                  `protobuf:"varint,641,opt,name=moves_heard,json=movesHeard,proto3" json:"moves_heard,omitempty"`       // the clock when any move last got on
 	Slowdowns        []*Slowdown            `protobuf:"bytes,490,rep,name=slowdowns,proto3" json:"slowdowns,omitempty"`
 	DeedKey          []byte                 `protobuf:"bytes,370,opt,name=deed_key,json=deedKey,proto3" json:"deed_key,omitempty"`                // private, of Ed25519: see registry/deeds.go
 	DeedKeyEnds      uint64                 `protobuf:"varint,371,opt,name=deed_key_ends,json=deedKeyEnds,proto3" json:"deed_key_ends,omitempty"` // the first cut that copies it, or 0 if it has come from a backup
@@ -184,6 +186,20 @@ func (x *State) GetOrderedAsOf() uint64 {
 func (x *State) GetReviewedAt() int64 {
 	if x != nil {
 		return x.ReviewedAt
+	}
+	return 0
+}
+
+func (x *State) GetSweptTo() uint64 {
+	if x != nil {
+		return x.SweptTo
+	}
+	return 0
+}
+
+func (x *State) GetMovesHeard() int64 {
+	if x != nil {
+		return x.MovesHeard
 	}
 	return 0
 }
@@ -2054,8 +2070,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xc4\n" +
-	"\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\x82\v\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2070,7 +2085,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rlosses_untold\x18\xd5\x02 \x01(\bR\flossesUntold\x12\"\n" +
 	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x12 \n" +
 	"\vreviewed_at\x18\xeb\x03 \x01(\x03R\n" +
-	"reviewedAt\x128\n" +
+	"reviewedAt\x12\x1a\n" +
+	"\bswept_to\x18\x80\x05 \x01(\x04R\asweptTo\x12 \n" +
+	"\vmoves_heard\x18\x81\x05 \x01(\x03R\n" +
+	"movesHeard\x128\n" +
 	"\tslowdowns\x18\xea\x03 \x03(\v2\x19.meridian.record.SlowdownR\tslowdowns\x12\x1a\n" +
 	"\bdeed_key\x18\xf2\x02 \x01(\fR\adeedKey\x12#\n" +
 	"\rdeed_key_ends\x18\xf3\x02 \x01(\x04R\vdeedKeyEnds\x12!\n" +

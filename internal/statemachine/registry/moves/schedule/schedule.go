@@ -20,6 +20,7 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"meridian/internal/platform/limits"
@@ -35,7 +36,7 @@ const (
 
 // A Job is a move that has room, or waits for nothing else.
 type Job struct {
-	Index               int // by which Decide names it
+	Index               int // by which Decide names it; an older job has a lower one
 	Order               uint64
 	Source, Destination uint32
 	Bytes               int64
@@ -46,6 +47,8 @@ type Job struct {
 	Urgent              bool // its source is overloaded, so no slowdown counts
 	Throttled           bool // an operator has limited its rate, so it holds up no other
 	Halting             bool // it has room, and has lately not got on
+	// Behind, if set, gives the next of its Queue. Decide asks for that only when it has started a small job, so it never sees all of a long queue.
+	Behind func() (Job, bool)
 }
 
 // A State is how far a job has got.
@@ -85,14 +88,31 @@ func classOf(l *limits.Registry, j *Job) class {
 // A Queue is the same for the jobs of an order that need the same two rooms, and take them one after another.
 type Queue struct {
 	order               uint64
-	source, destination uint32
+	Source, Destination uint32
 	class               class
 	staged              bool // a large one lets later moves pass
+	urgent, throttled   bool
 }
 
 // QueueOf returns a job's.
 func QueueOf(l *limits.Registry, j *Job) Queue {
-	return Queue{j.Order, j.Source, j.Destination, classOf(l, j), j.Staged}
+	return Queue{j.Order, j.Source, j.Destination, classOf(l, j), j.Staged, j.Urgent, j.Throttled}
+}
+
+// Shown returns how many of the queue's first jobs Decide is to be given. Large ones may pass each other.
+func (q Queue) Shown(l *limits.Registry) int {
+	if q.class == large {
+		return l.RoomMoves.Get() + 1
+	}
+	return 1
+}
+
+// Worth orders a queue: the highest goes first, and among equals the oldest.
+func (j *Job) Worth(l *limits.Registry) float64 {
+	if classOf(l, j) == large {
+		return 0
+	}
+	return j.Load / float64(j.cost(l))
 }
 
 func (j *Job) hot() bool { return j.Load >= hotLoad && !j.Staged }
@@ -187,7 +207,7 @@ func (g *group) outranks(j *Job) bool {
 	return g.largeRelief > muchBetter*j.relief() || !j.Throttled && g.urgentRelief > muchBetter*j.relief()
 }
 
-// Decide is given the jobs, oldest first, and the slowdowns in percent of those groups that have named one.
+// Decide is given the jobs, of which those that have room are oldest first, and the slowdowns in percent of those groups that have named one.
 // It returns the indexes of those to hold, and of those to start.
 func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, start []int) {
 	groups := claims(l, jobs)
@@ -218,53 +238,78 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 			destination.take(l, j)
 		}
 	}
-	for _, j := range inTurn(l, jobs) {
+	inTurn(l, jobs, func(j *Job) (started bool) {
 		switch source, destination := rooms(j); {
 		case outranked(j):
 		case source.fits(l, j, slowdown(j.Source)) && destination.fits(l, j, slowdown(j.Destination)):
 			source.take(l, j)
 			destination.take(l, j)
-			start = append(start, j.Index)
+			start, started = append(start, j.Index), true
 		case !source.reserved && !destination.reserved:
 			source.reserve(l, j)
 			destination.reserve(l, j)
 		}
-	}
+		return started
+	})
 	return hold, start
 }
 
-// inTurn returns the jobs that wait. The large ones come first, which costs the others nothing, since they have rooms of their own.
+// inTurn offers the jobs that wait a start. The large ones come first, which costs the others nothing, since they have rooms of their own.
 // Of the others, the next is from the order that has the least under way.
-func inTurn(l *limits.Registry, jobs []Job) []*Job {
-	type waiter struct {
-		*Job
-		worth float64
-		ahead int64 // the cost of its order's moves that run, or go before it
+func inTurn(l *limits.Registry, jobs []Job, offer func(*Job) (started bool)) {
+	type order struct {
+		id      uint64
+		cost    int64 // of its moves that run
+		waiting []*Job
 	}
-	var turn []*Job
-	var rest []waiter
-	costs := map[uint64]int64{} // by order
+	var largeOnes []*Job
+	orders := map[uint64]*order{}
 	for i := range jobs {
-		switch j := &jobs[i]; {
+		j := &jobs[i]
+		if orders[j.Order] == nil {
+			orders[j.Order] = &order{id: j.Order}
+		}
+		switch o := orders[j.Order]; {
 		case j.State == Waiting && classOf(l, j) == large:
-			turn = append(turn, j)
+			largeOnes = append(largeOnes, j)
 		case j.State == Waiting:
-			rest = append(rest, waiter{Job: j, worth: j.Load / float64(j.cost(l))})
+			o.waiting = append(o.waiting, j)
 		case j.runs(l):
-			costs[j.Order] += j.cost(l)
+			o.cost += j.cost(l)
 		}
 	}
-	slices.SortStableFunc(rest, func(a, b waiter) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(b.worth, a.worth)) })
-	for i := range rest {
-		w := &rest[i]
-		w.ahead = costs[w.Order]
-		costs[w.Order] += w.cost(l)
+	byWorth := func(a, b *Job) int { return cmp.Or(cmp.Compare(b.Worth(l), a.Worth(l)), cmp.Compare(a.Index, b.Index)) }
+	byCost := func(a, b *order) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.id, b.id)) }
+	for _, j := range slices.SortedFunc(slices.Values(largeOnes), byWorth) {
+		offer(j)
 	}
-	slices.SortStableFunc(rest, func(a, b waiter) int { return cmp.Compare(a.ahead, b.ahead) })
-	for _, w := range rest {
-		turn = append(turn, w.Job)
+	turn := slices.SortedFunc(maps.Values(orders), byCost)
+	for _, o := range turn {
+		slices.SortFunc(o.waiting, byWorth)
 	}
-	return turn
+	for len(turn) > 0 {
+		o := turn[0]
+		if len(o.waiting) == 0 {
+			turn = turn[1:]
+			continue
+		}
+		j := o.waiting[0]
+		if o.waiting = o.waiting[1:]; !offer(j) {
+			continue
+		}
+		if j.Behind != nil {
+			if next, ok := j.Behind(); ok {
+				o.waiting = insertSorted(o.waiting, &next, byWorth)
+			}
+		}
+		o.cost += j.cost(l)
+		turn = insertSorted(turn[1:], o, byCost)
+	}
+}
+
+func insertSorted[T any](sorted []T, v T, compare func(a, b T) int) []T {
+	i, _ := slices.BinarySearchFunc(sorted, v, compare)
+	return slices.Insert(sorted, i, v)
 }
 
 // claims returns the groups by number, with what would hold a large copy at each.
