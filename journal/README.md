@@ -54,6 +54,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 - [short-mirrors](short-mirrors.md): copies that need no checkpoint, few small moves at a time, and what else an order of hundreds cost its callers.
 - [small-moves](small-moves.md): small services as part of the destination's state and not as copies, why there are no batches, and a shorter freeze.
+- [waves-of-moves](waves-of-moves.md): many moves that begin and freeze together over the same messages, and the seal in the entry that freezes.
 - [orders-on-small-machines](orders-on-small-machines.md): what an order costs a leader with two cores, and why its large copies were late.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.

@@ -7,6 +7,8 @@
 **The fix, of a part.** The source's leader lets the seal go only once it has heard from the registry's leader after the freeze. It asks while it waits for its followers. The source's state says whether a seal has been sent. Without
 one no commit is possible, so after 6 s the source thaws the service by itself, and has the move aborted. What is left is a registry that goes down between that answer and the arrival of its decision.
 
+**Since [waves](../waves-of-moves.md)** the leader asks before the freeze, which then goes with the seal. The same moments strand a service, and no other freezes it, so nothing thaws by itself any more.
+
 **Open: no fix is possible for that**, with the promise that at every version of the registry exactly one group may run a service. Whatever the protocol, one entry of the registry changes the owner. The source can't know when that
 is committed, so it must have stopped before. Now let the registry go down just before that entry in one history, and just after it, with nothing sent, in another. All other groups see the same in both. If the source goes on, then in the
 second it runs a service that the registry has given away. If the destination does, then in the first it runs one that it doesn't own. So neither may. The model of moves finds both, in 9 and 7 steps (`TestEachRuleOfMovesIsNeeded`).
@@ -25,7 +27,7 @@ timeout, and the registry recorded the commit on the word of either end. The tes
 
 An end could also pass on a decision that only it has heard. That was not built: one stolen key of the other end could then make two owners.
 
-**The tests.** `sim`: `TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself`; and, expected to fail, `TestAFrozenServiceDoesNotWaitForARegistryThatIsDown`.
+**The tests.** `sim`: `TestAServiceIsNotFrozenJustAfterTheRegistryWentDown`; and, expected to fail, `TestAFrozenServiceDoesNotWaitForARegistryThatIsDown`.
 
 **What it costs.** A freeze waits for a round trip from the source to the registry, if that is longer than the one to its followers. A move whose source can't hear the registry just then is aborted, where it used to be committed.
 The host's saved state has one more field, and what an entry does has changed.
