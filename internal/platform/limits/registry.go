@@ -37,6 +37,8 @@ type Registry struct {
 	MaxActiveMoves Count `default:"50000" draw:"1.."`
 	// ReviewedPerMs is how many of those make the pause between two waves of beginnings a millisecond longer, up to Move.WaveInterval.
 	ReviewedPerMs Count `default:"32" draw:"1.."`
+	// SweptMoves is of how many queued moves one review asks whether their time is up.
+	SweptMoves Count `default:"512" draw:"1.."`
 	// MaxEndedMoves is how many ended moves are remembered.
 	MaxEndedMoves Entries `default:"100000" draw:"1.."`
 	// ForgetMoves is how many more may gather before the oldest are forgotten together.

@@ -8,9 +8,6 @@ import (
 	"meridian/internal/statemachine/registry/record"
 )
 
-// sweptMoves is at how many of the queued moves one review looks, to see if their time is up.
-const sweptMoves = 512
-
 // expire ends the moves whose time is up.
 func (c *Coordinator) expire() {
 	for _, m := range c.underWay.Values() {
@@ -19,7 +16,7 @@ func (c *Coordinator) expire() {
 	if len(c.queued) == 0 {
 		return
 	}
-	for looked, wrapped := 0, c.state.SweptTo == 0; looked < sweptMoves; {
+	for looked, wrapped := 0, c.state.SweptTo == 0; !c.limits.SweptMoves.Reached(looked); {
 		m := c.after(c.state.SweptTo)
 		if c.state.SweptTo = m.GetView().GetId(); m == nil && wrapped {
 			return
