@@ -58,7 +58,7 @@ The grid lives in a new folder under --dir, or else with the temporary files.
 	f.BoolVar(&o.Keep, "keep", false, "keep the nodes' logs, as is done anyway if the run fails")
 	f.StringVar(&o.Profiling.Dir, "profile", "", "write CPU and heap profiles of the nodes and the generator to this folder")
 	addNodeFlags(cmd, &o.Binary)
-	cmd.AddCommand(benchPrepareCommand(), benchPlayCommand(), benchTableCommand())
+	cmd.AddCommand(benchPrepareCommand(), benchPlayCommand(), benchTableCommand(), benchPhasesCommand())
 	return cmd
 }
 

@@ -35,7 +35,14 @@ type HostUsage struct {
 	PeakDisk   float64 `json:"peak_disk_mib"`  // of its replicas together, loading included
 
 	Cores  []float64 `json:"cores"`
+	Kernel []float64 `json:"kernel_cores"` // of those
 	Stolen []float64 `json:"stolen_cores"` // that a virtual machine wanted, and didn't get
+	// The shares of the second in which some thread waited for a CPU, and for a disk.
+	CPUWait  []float64 `json:"cpu_wait"`
+	DiskWait []float64 `json:"disk_wait"`
+	Sent     []float64 `json:"sent_mib"` // to other machines
+	Packets  []float64 `json:"packets"`  // to and from them
+	Written  []float64 `json:"written_mib"`
 }
 
 const (
@@ -115,14 +122,13 @@ func (m *meter) followNode(ctx context.Context, c clock, i int, n *localgrid.Nod
 }
 
 func (m *meter) followHost(ctx context.Context, c clock) {
-	var lastUsed, lastStolen float64
+	var last machineTotals
 	for at := time.Duration(0); c.sleep(ctx, at); at += time.Second {
-		used, stolen := cpuTimes()
-		if at > 0 && used > 0 { // only Linux tells
-			m.host.Cores = append(m.host.Cores, rounded(used-lastUsed))
-			m.host.Stolen = append(m.host.Stolen, rounded(stolen-lastStolen))
+		now := readMachine()
+		if at > 0 && now.used > 0 { // only Linux tells
+			m.host.add(last, now)
 		}
-		lastUsed, lastStolen = used, stolen
+		last = now
 	}
 }
 

@@ -118,9 +118,13 @@ func (g *Generator) moves(due map[uint64]time.Duration) (moves []Move) {
 		if at, ok := ended(m); ok {
 			move.Ended = Seconds(max(at.Sub(start), ordered))
 		}
-		if at, ok := reached(m, apiv1.Phase_PHASE_COMMITTED); ok {
-			move.Committed = new(Seconds(at.Sub(start)))
+		when := func(phase apiv1.Phase) *Seconds {
+			if at, ok := reached(m, phase); ok {
+				return new(Seconds(at.Sub(start)))
+			}
+			return nil
 		}
+		move.Began, move.Copied, move.Committed = when(apiv1.Phase_PHASE_COPYING), when(apiv1.Phase_PHASE_FOLLOWING), when(apiv1.Phase_PHASE_COMMITTED)
 		if m.Receipt != nil {
 			move.Bytes = m.Receipt.Bytes
 		}

@@ -107,6 +107,8 @@ type Move struct {
 	Reason      string   `json:"reason,omitempty"`
 	Bytes       int64    `json:"bytes"`
 	Ordered     Seconds  `json:"ordered_s"`
+	Began       *Seconds `json:"began_s"`  // it left the queue
+	Copied      *Seconds `json:"copied_s"` // only the latest writes were left to send
 	Committed   *Seconds `json:"committed_s"`
 	Ended       Seconds  `json:"ended_s"`
 	Mirror      *Millis  `json:"mirror_ms"`
