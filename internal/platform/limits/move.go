@@ -114,8 +114,9 @@ type Transfer struct {
 	RereadInterval Duration `default:"500ms" draw:"10ms.."`
 	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
 	RereadPause Count `default:"4" draw:"1.."`
-	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified, and what was
-	// read back of it during its rounds isn't read again under its mirror. A smaller one is read again then, and after a restart.
+	// ReadBackBytes is the size up to which a copy is verified by reading all of it, which costs no more than keeping it as it was fetched.
+	ReadBackBytes DiskBytes `default:"256KiB" draw:"1B.."`
+	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A smaller one is read back after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
 }
 

@@ -13,11 +13,12 @@ type pager struct {
 }
 
 // readStripe gives the next page of a window of a first round.
-func (s *Server) readStripe(f *fetch, space store.SpaceID) (store.Page, error) {
+func (s *Server) readStripe(f *fetch, space store.SpaceID, u *store.Unwritten) (store.Page, error) {
 	p, kept := s.pagers[f.nonce]
 	if !kept {
 		p = &pager{Pager: store.Pager{Store: s.Store}}
 	}
+	p.Unwritten = u
 	page, err := p.ReadStripe(space, f.from, f.end, f.maxBytes)
 	switch p.usedAt = s.World.Elapsed(); {
 	case !p.IsOpen():

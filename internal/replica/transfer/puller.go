@@ -577,9 +577,8 @@ func (p *Puller) openIngest(l *pull) bool {
 			return false
 		}
 	}
-	if l.ingest.Warm(l.caching()); l.Until == 0 {
-		l.ingest.KeepSum()
-	}
+	l.ingest.Warm(l.caching())
+	l.ingest.KeepSum()
 	return true
 }
 

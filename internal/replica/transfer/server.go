@@ -149,7 +149,7 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	if unwritten != nil {
 		return s.serveUnwritten(f, offer, unwritten)
 	}
-	p := s.readCheckpoint(f, offer)
+	p := s.readCheckpoint(f, offer, nil)
 	if p.verdict == served && p.Index > s.confirmed.Load() && !f.unconfirmed {
 		p.Release()
 		return page{verdict: soon}
@@ -164,13 +164,17 @@ func (s *Server) serveUnwritten(f *fetch, offer host.Offer, u *store.Unwritten) 
 	}
 	older := *f
 	older.since, older.upTo = min(f.since, u.Base), 0
-	p := s.readCheckpoint(&older, offer)
+	laid := u // over a first round's page as it is read
+	if f.since != 0 {
+		laid = nil
+	}
+	p := s.readCheckpoint(&older, offer, laid)
 	switch f.end = older.end; {
 	case p.verdict == forgotten && older.since < f.since: // the next checkpoint will have the changes that are asked for
 		s.NeedCheckpoint(u.Index)
 		return page{verdict: soon}
 	case p.verdict == served && p.Index < u.Index:
-		p.Page, p.total = u.Over(p.Page, f.from, f.end, f.since != 0, f.maxBytes), store.Sum{}
+		p.Page, p.total = u.Over(p.Page, f.from, f.end, f.maxBytes), store.Sum{}
 	}
 	return p
 }
@@ -213,14 +217,14 @@ func (s *Server) serveSealed(f *fetch, shelf Shelf) page {
 // LentAt returns when a peer was last given a page of a service as it arrived. Any lane may ask.
 func (s *Server) LentAt() time.Duration { return time.Duration(s.lentAt.Load()) }
 
-func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
+func (s *Server) readCheckpoint(f *fetch, offer host.Offer, u *store.Unwritten) (p page) {
 	var err error
 	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
 	if f.end == nil && f.stripeBytes > 0 {
 		f.end = s.stripeEnd(f, offer, p.changedBytes)
 	}
 	if p.end = f.end; f.since == 0 {
-		p.Page, err = s.readStripe(f, offer.Space)
+		p.Page, err = s.readStripe(f, offer.Space, u)
 	} else {
 		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.upTo, f.from, f.end, f.maxBytes)
 	}

@@ -17,7 +17,7 @@ import (
 // A Verifier reads copies back from the replica's own disk, and compares them with the sums that their sources
 // claim for them. That checks the whole path: the source's checkpoints, every page, the ingests and the changes.
 //
-// A large copy has been summed while it was written (store/keptsum.go). Then only the keys that have changed since are read.
+// A copy is summed while it is written (store/keptsum.go). Unless it is tiny, or the replica has restarted, only the keys that have changed since are read.
 type Verifier struct {
 	Store     *store.Store
 	Lane      world.Lane
@@ -40,7 +40,10 @@ type fetched struct {
 
 // Remember keeps a copy that has just been fetched as it is, for a while, since a checkpoint may add to it before it is verified.
 func (v *Verifier) Remember(space store.SpaceID, at store.Progress) {
-	if !at.HasSum || !v.Limits.RememberVerifiedBytes.Exceeded(at.Sum.Bytes) {
+	if stale := v.take(space); stale != nil {
+		stale.snapshot.Close()
+	}
+	if !at.HasSum || !v.Limits.ReadBackBytes.Exceeded(at.Sum.Bytes) {
 		return
 	}
 	snapshot, err := v.Store.PinSpace(space)
@@ -64,11 +67,17 @@ func (v *Verifier) Remember(space store.SpaceID, at store.Progress) {
 	})
 }
 
-// addsUp reports whether a claim is true by what was read back while its copy was fetched. If not, only reading all of it can tell.
-func (v *Verifier) addsUp(claim host.Claim) bool {
+func (v *Verifier) take(space store.SpaceID) *fetched {
 	v.mu.Lock()
-	f := v.fetched[claim.Space]
-	v.mu.Unlock()
+	defer v.mu.Unlock()
+	f := v.fetched[space]
+	delete(v.fetched, space)
+	return f
+}
+
+// addsUp reports whether a claim is true by what was summed while its copy was fetched. If not, only reading all of it can tell.
+func (v *Verifier) addsUp(claim host.Claim) bool {
+	f := v.take(claim.Space)
 	if f == nil {
 		return false
 	}

@@ -82,7 +82,7 @@ func (e *destinationEnd) openCopy(a *arrival) bool {
 	if err != nil || !progress.Covers(c.until) {
 		return false
 	}
-	c.state, c.until, c.newest, c.whole, e.host.tasksChanged = copyUnverified, 0, progress.Newest, progress.HasSum, true
+	c.state, c.until, c.newest, c.whole, e.host.tasksChanged = copyUnverified, 0, progress.Newest, true, true
 	e.env.Store.Adopt(a.service.space)
 	a.service.loadRecords()
 	for _, pairs := range c.batches {

@@ -89,12 +89,13 @@ func (c *Checkpoint) Write() error {
 		return err
 	}
 	defer s.leave()
+	s.reviewPostponement() // before its tables can start a compaction
 	if err := c.write(); errors.Is(err, ErrNoSpace) && s.Err() == nil {
 		return err
 	} else if err != nil {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
-	s.compactions.postpone(s.mayPostponeCompactions(c.tracked))
+	s.reviewPostponement()
 	s.compactions.retry(c.frees())
 	c.written = true
 	return nil
@@ -150,10 +151,11 @@ func (c *Checkpoint) write() error {
 	own, widen := map[SpaceID]*table{}, c.mustWiden()
 	for _, sp := range c.spaces(dropped) {
 		shared := tableFor(arrivalKey(sp), true)
+		_, owned := slices.BinarySearch(c.owns, sp)
 		switch _, gone := slices.BinarySearch(dropped, sp); {
 		case gone:
 			shared.deleteRange(spaceRange(sp))
-		case tracks(c.tracked, sp) || s.copies.has(sp):
+		case tracks(c.tracked, sp) || s.copies.has(sp) && !owned:
 			// A tracked space's table is also its increment, and a copy shares no table. The spaces after it need
 			// a new one, since the tables of one ingest must not overlap.
 			own[sp] = s.newTable(CategoryCheckpoint)

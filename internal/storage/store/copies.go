@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"meridian/internal/storage/durable"
 )
 
@@ -76,23 +74,21 @@ func (c *copies) tableEnd(start []byte) []byte {
 
 func (s *Store) copyPath(sp SpaceID) string { return s.fs.PathJoin(s.dir, fmt.Sprintf(copyName, sp)) }
 
-// listCopies durably adds spaces to the copies.
-func (s *Store) listCopies(category vfs.DiskWriteCategory, spaces ...SpaceID) (err error) {
-	added := false
+// listCopies adds spaces to the copies. The ingest of their records syncs the folder before those count.
+func (s *Store) listCopies(spaces ...SpaceID) error {
 	for _, sp := range spaces {
 		if s.copies.has(sp) {
 			continue
 		}
-		if err = createEmpty(s.fs, s.copyPath(sp), category); err != nil {
-			break
+		// Another name for an empty file costs a tenth of a new one. But a file can have only so many.
+		if s.fs.Link(s.fs.PathJoin(s.dir, formatName), s.copyPath(sp)) != nil {
+			if err := createEmpty(s.fs, s.copyPath(sp), CategoryIngest); err != nil {
+				return err
+			}
 		}
 		s.copies.set(sp, true)
-		added = true
 	}
-	if added {
-		return cmp.Or(durable.SyncDir(s.fs, s.dir), err)
-	}
-	return err
+	return nil
 }
 
 // unlistCopies durably removes from the copies those of some spaces that are among them.

@@ -29,7 +29,7 @@ const (
 type Tracked struct {
 	Space     SpaceID
 	KeepBytes int64 // of changes; the oldest are forgotten first
-	Staged    bool  // it may stay for long, so its tables are compacted as usual, and a disk that is low keeps none of its changes
+	Staged    bool  // it may stay for long, so a disk that is low keeps none of its changes
 }
 
 // Track sets the spaces that are tracked, on the machine lane. A key of theirs that is deleted from now on is in the

@@ -75,6 +75,7 @@ type Ingest struct {
 	tableEnd []byte   // of a restore, the key at which the next table must start, if any
 	tally    tally    // of a restore
 	stretch  stretch
+	waiting  waitingPages
 	cutBytes int // of the filled tables that a stretch has ended
 	room     *room
 	cache    *cache // nil unless it is warming one
@@ -286,22 +287,27 @@ func (in *Ingest) check(page Page, until uint64) error {
 	return err
 }
 
-func (in *Ingest) add(page Page, p Progress) error {
+func (in *Ingest) add(page Page, until uint64) error {
 	if err := in.allowed(); err != nil {
 		return err
 	}
+	p := in.progress.After(page, until)
 	if p.HasSum && in.progress.Since != 0 && len(page.Pairs) > 0 {
 		var err error
 		if page.Pairs, err = in.withoutReplaced(page); err != nil {
 			return err
 		}
 	}
-	onePage := !in.whole && p.Done && in.progress.empty() && !p.HasSum
-	if onePage { // so the record can share its table
-		in.writeRecord(p)
-	}
 	var err error
-	if write := func() { err = in.write(page.Pairs) }; in.cache == nil {
+	waits, oneTable := in.wait(page, until), false
+	write := func() {
+		if oneTable = p.Done && in.untouched(); oneTable {
+			err = in.writeOneTable(page.Pairs, &p)
+		} else if !waits {
+			err = in.writeWithWaiting(page.Pairs, true)
+		}
+	}
+	if in.cache == nil {
 		write()
 	} else {
 		in.store.beside(write, func() { in.cachePage(page.Pairs) })
@@ -310,7 +316,7 @@ func (in *Ingest) add(page Page, p Progress) error {
 		err = in.tally.reach(p.Next)
 	}
 	switch {
-	case err != nil:
+	case err != nil || waits || oneTable:
 	case p.Next != nil && in.cutBytes+in.table.bytes < in.landingBytes():
 		if in.table.bytes >= in.store.ingestBytes {
 			in.cutBytes += in.table.bytes
@@ -318,8 +324,6 @@ func (in *Ingest) add(page Page, p Progress) error {
 		}
 	case in.whole:
 		err = in.landRestore(p)
-	case onePage:
-		err = in.table.end()
 	default:
 		if err = in.closeTables(&p); err == nil && !p.Done {
 			err = in.store.landCopies(in)
@@ -344,7 +348,7 @@ func (in *Ingest) landingBytes() int {
 }
 
 // write adds changes to the tables that have yet to land.
-func (in *Ingest) write(pairs []byte) error {
+func (in *Ingest) write(pairs []byte, mayCut bool) error {
 	turns := in.store.newTurns()
 	return EachChange(pairs, func(key, value []byte, present bool) error {
 		turns.count()
@@ -357,7 +361,7 @@ func (in *Ingest) write(pairs []byte) error {
 		} else if err := in.separateCopies(key); err != nil {
 			return err
 		}
-		if in.stretch.endsTable(in.table, key) {
+		if mayCut && in.stretch.endsTable(in.table, key) {
 			in.cutBytes += in.table.bytes
 			if err := in.nextTable(); err != nil {
 				return err
@@ -401,7 +405,7 @@ func (in *Ingest) record(t *table, p Progress) {
 func (in *Ingest) separateCopies(key []byte) error {
 	s := in.store
 	if len(key) == dataPrefixBytes && key[0] == tagSpaces && key[dataPrefixBytes-1] == inSpaceArrival {
-		if err := s.listCopies(CategoryIngest, SpaceID(be.Uint64(key[1:]))); err != nil {
+		if err := s.listCopies(SpaceID(be.Uint64(key[1:]))); err != nil {
 			return err
 		}
 	} else if in.table.path != "" && (in.tableEnd == nil || bytes.Compare(key, in.tableEnd) < 0) {
@@ -425,6 +429,7 @@ func (in *Ingest) discardTables() {
 		t.discard()
 	}
 	in.filled, in.cutBytes = nil, 0
+	in.dropWaiting()
 }
 
 func (in *Ingest) allowed() error {

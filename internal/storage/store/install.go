@@ -379,7 +379,7 @@ func (in *Install) Land() error {
 	if err := s.fail(s.keepIncrements(nil, nil)); err != nil { // they would have a gap
 		return err
 	}
-	if err := s.listCopies(CategoryIngest, in.copies...); err != nil {
+	if err := s.listCopies(in.copies...); err != nil {
 		return errors.Join(err, s.fail(s.reviewCopies()))
 	}
 	if err := s.ingestCheckpoint(in.index, func() error { return s.unlistCopies(in.owned) }, in.tables); err != nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Reading a large copy back takes seconds, and its mirror must not last that long. So such a copy's pairs are summed where they lie in
+// Reading a copy back costs half as much as writing it, and its mirror would last that long. So a copy's pairs are summed where they lie in
 // the blocks of its tables, just before those get their checksums. Its record keeps that sum, less the pairs that have been
 // replaced. When the last round is in, the sum of the whole copy is known. A Scrub later holds the disk to the checksums.
 // See journal/verify-first.md and journal/tables-in-one-pass.md.

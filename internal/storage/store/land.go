@@ -14,7 +14,7 @@ func (in *Ingest) Hold(page Page, until uint64) error {
 	if err := in.check(page, until); err != nil {
 		return err
 	}
-	return in.do(func() error { return in.add(page, in.progress.After(page, until)) })
+	return in.do(func() error { return in.add(page, until) })
 }
 
 // Land ends copies whose last pages are held, and returns the error of each. They share the flushes of the
@@ -52,7 +52,7 @@ func (s *Store) landCopies(ingests ...*Ingest) error {
 				return err
 			}
 		}
-		return s.listCopies(CategoryIngest, spaces...)
+		return s.listCopies(spaces...)
 	}, tables...)
 	for _, in := range ingests {
 		if err == nil {

@@ -7,6 +7,8 @@ import "bytes"
 // last page. It may be used again after that, by one lane at a time.
 type Pager struct {
 	Store *Store
+	// Unwritten, if set, is laid over the pages of older checkpoints.
+	Unwritten *Unwritten
 
 	snapshot *Snapshot // or nil
 	changes  uint64    // of the store, before that was pinned
@@ -30,9 +32,24 @@ func (r *Pager) ReadStripe(sp SpaceID, from, end []byte, maxBytes int) (page Pag
 		}
 	}
 	page.Index = r.snapshot.index
-	err = r.snapshot.scanOn(sp, from, func(key, value []byte) bool {
+	add := func(key, value []byte) bool {
 		return !page.endsBefore(key, end) && page.add(key, value, true, maxBytes)
+	}
+	o := layer{add: func(key, value []byte) bool { return value == nil || add(key, value) }}
+	if u := r.Unwritten; u != nil && page.Index < u.Index {
+		o.changes, page.Index = u.between(from, nil), u.Index
+	}
+	err = r.snapshot.scanOn(sp, from, func(key, value []byte) bool {
+		if len(o.changes) == 0 || bytes.Compare(key, o.changes[0].key) < 0 {
+			return add(key, value)
+		} else if value == nil { // which is empty here, and no deletion
+			value = []byte{}
+		}
+		return o.visit(key, value)
 	})
+	if err == nil && page.Next == nil {
+		o.finish()
+	}
 	if r.changes, r.space, r.next = changes, sp, page.Next; err != nil || page.Next == nil || bytes.Equal(page.Next, end) {
 		r.Close()
 	}

@@ -47,6 +47,14 @@ func (s *scheduler) isFree() bool {
 	return s.free
 }
 
+// takeIfFree takes the slot for something other than a compaction.
+func (s *scheduler) takeIfFree() (taken bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken, s.free = s.free, false
+	return taken
+}
+
 // Done gives up the slot: after each compaction, and once when the store has opened.
 func (s *scheduler) Done() {
 	if s.gate.keep(s.Done) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -28,14 +27,6 @@ func (fs stallingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.FS.Create(name, category)
 }
 
-// takeIfFree takes the slot for something other than a compaction.
-func (s *scheduler) takeIfFree() (taken bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	taken, s.free = s.free, false
-	return taken
-}
-
 func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	mem := vfs.NewCrashableMem()
 	before := stallingFS{mem, make(chan struct{}, 1), make(chan struct{})}
@@ -59,7 +50,7 @@ func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 
 func TestCompactionsArePostponedForALeavingServiceButNotForEver(t *testing.T) {
 	s := openSmall(t, vfs.NewMem())
-	s.Track([]Tracked{{Space: 1, KeepBytes: math.MaxInt64}})
+	s.SetMoving(true)
 	checkpoints := uint64(0)
 	for postponed := true; postponed; postponed = s.compactions.postponed {
 		for n := range 500 {
@@ -74,6 +65,24 @@ func TestCompactionsArePostponedForALeavingServiceButNotForEver(t *testing.T) {
 		t.Errorf("they were postponed for only %d checkpoints", checkpoints-1)
 	}
 	for s.db.Metrics().Levels[0].Sublevels >= maxPostponedSublevels {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestNoCompactionBeginsWhileServicesMove(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	s.SetMoving(true)
+	for index := range uint64(maxPostponedSublevels - 2) {
+		for n := range 500 {
+			s.Set(1, fmt.Append(nil, n), make([]byte, 400))
+		}
+		checkpoint(t, s, index+1)
+	}
+	if m := s.db.Metrics(); m.Compact.Count+m.Compact.NumInProgress > 0 {
+		t.Fatalf("%d have ended, and %d are running", m.Compact.Count, m.Compact.NumInProgress)
+	}
+	s.SetMoving(false)
+	for s.RetryCompactions(); s.db.Metrics().Compact.Count == 0; {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -101,7 +101,7 @@ func (s *Store) listRuns(keys pebble.KeyRange) (runs []run, err error) {
 			if !t.Largest.IsExclusiveSentinel() {
 				end = append(slices.Clip(end), 0)
 			}
-			runs = append(runs, run{s.fs.PathJoin(s.dir, t.BackingSSTNum.String()+".sst"), pebble.KeyRange{Start: t.Smallest.UserKey, End: end}})
+			runs = append(runs, run{s.tablePrefix + t.BackingSSTNum.String() + tableSuffix, pebble.KeyRange{Start: t.Smallest.UserKey, End: end}})
 		}
 	}
 	return runs, err

@@ -64,9 +64,14 @@ func (s *Store) ReleaseTables() {
 	}
 }
 
-// RetryCompactions lets a compaction that is waiting for disk space go on, if there is enough by now.
-// Any lane may call it.
+// RetryCompactions lets a compaction go on that is waiting for disk space or for moves, if it may by now.
+// It is for a background lane, about once a second.
 func (s *Store) RetryCompactions() {
+	if s.enter() != nil {
+		return
+	}
+	defer s.leave()
+	s.reviewPostponement()
 	s.compactions.retry(false)
 	s.keepLockstep()
 }
@@ -149,23 +154,27 @@ func (s *Store) reviewPile(drops bool) error {
 // maxPostponedSublevels bounds how many more tables a read may have to look at because compactions are postponed.
 const maxPostponedSublevels = 24
 
-// mayPostponeCompactions reports whether nearly all of the store belongs to services that are leaving. Compacting
-// those would take a third of the disk's bandwidth from their copies, to tidy what is about to be dropped.
-func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
-	if len(leaving) == 0 {
-		return false
+// SetMoving says, from any lane, whether services are arriving or leaving. Compactions wait meanwhile: they would take a quarter
+// of what calls leave of a core, and much of the disk, to tidy what is about to be dropped. See journal/mid-sized-copies.md.
+func (s *Store) SetMoving(moving bool) { s.compactions.moving.Store(moving) }
+
+// reviewPostponement ends it once the newest tables are too many. It then can't begin again until compactions have caught up
+// on all levels, so moves that never end don't starve them.
+func (s *Store) reviewPostponement() {
+	g := &s.compactions
+	if s.scheduler.isFree() {
+		g.overdue.Store(false)
 	}
-	var bytes uint64
-	for _, t := range leaving {
-		if t.Staged {
-			continue
+	postponed := g.moving.Load() && !g.overdue.Load() && (g.space == nil || !g.space.Usage().Low())
+	if postponed {
+		if newest := s.db.Metrics().Levels[0]; newest.Sublevels >= maxPostponedSublevels || g.space != nil && newest.TablesCount >= g.maxPile/pilingShare {
+			postponed = false
+			g.overdue.Store(true)
 		}
-		r := spaceRange(t.Space)
-		size, _ := s.db.EstimateDiskUsage(r.Start, r.End) // an error counts as nothing
-		bytes += size
 	}
-	m := s.db.Metrics()
-	return m.Levels[0].Sublevels < maxPostponedSublevels && int64(bytes) > m.Total().TablesSize/8*7
+	if g.postpone(postponed); postponed && s.scheduler.takeIfFree() {
+		s.scheduler.Done() // which gives it to the gate
+	}
 }
 
 // errSetAside ends a compaction as a failure. Pebble then leaves its tables below level 0 alone for 30 s, and picks
@@ -185,6 +194,8 @@ type compactionGate struct {
 	images  atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
 	pile    atomic.Int64     // see Store.countPile
 	closing atomic.Bool      // Pebble would wait for a compaction to end, and in a rollout calls wait for that
+	moving  atomic.Bool      // see Store.SetMoving
+	overdue atomic.Bool      // see Store.reviewPostponement
 	maxPile int64
 
 	mu        sync.Mutex
@@ -195,7 +206,7 @@ type compactionGate struct {
 	refused   bool   // the last one was, and no other has been let in since
 	refusedAt int64  // the pile at that time
 	stuck     bool   // none has been written since
-	postponed bool   // see Store.mayPostponeCompactions
+	postponed bool   // see Store.reviewPostponement
 	release   func() // gives up the slot, while the gate keeps it
 
 	ends [][]byte // at which the last compaction cuts its tables: see stretchEnds

@@ -112,6 +112,7 @@ type Store struct {
 	compactions  compactionGate
 	scheduler    *scheduler
 	dir          string
+	tablePrefix  string // of the paths of Pebble's tables
 	lock         *pebble.Lock
 	db           *pebble.DB
 	readOptions  sstable.ReaderOptions
@@ -132,6 +133,7 @@ type Store struct {
 	owned    recentDrops
 
 	copiesUrgent     atomic.Bool
+	waitingBytes     atomic.Int64 // see waitingPages
 	smallCheckpoints atomic.Uint64
 
 	copies     copies
@@ -175,6 +177,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap, giveTurn: o.GiveTurn,
 		snapshots: map[*Snapshot]struct{}{},
 	}
+	s.tablePrefix = strings.TrimSuffix(fsys.PathJoin(s.dir, tableSuffix), tableSuffix)
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
 	s.history.maxBytes = o.HistoryBytes
 	s.useSpace(*o)
@@ -393,6 +396,7 @@ func (s *Store) forget() {
 func (s *Store) rewind() {
 	s.forget()
 	s.machine = s.newMachine(s.room.budget)
+	s.compactions.moving.Store(false)
 	s.compactions.postpone(false)
 }
 

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/storage/sst"
 )
 
-const stagedSuffix = ".staged"
+const stagedSuffix, tableSuffix = ".staged", ".sst"
 
 // What a table is for, which the file system is told so that it can pace the writing.
 const (

@@ -84,9 +84,9 @@ func (u *Unwritten) between(from, to []byte) []unwrittenChange {
 	return u.changes[search(from):search(to)]
 }
 
-// Over takes a page that starts at a key, and returns it as of u.Index. That may end earlier. Only a page of changes has
-// deletions. It keeps within its stripe, whose end may be nil. Any lane may call it.
-func (u *Unwritten) Over(old Page, from, end []byte, ofChanges bool, maxBytes int) Page {
+// Over takes a page of changes that starts at a key, and returns it as of u.Index. That may end earlier. It keeps
+// within its stripe, whose end may be nil. Any lane may call it.
+func (u *Unwritten) Over(old Page, from, end []byte, maxBytes int) Page {
 	if old.Next == nil && end != nil && len(u.between(end, nil)) > 0 {
 		old.Next = end
 	}
@@ -96,20 +96,41 @@ func (u *Unwritten) Over(old Page, from, end []byte, ofChanges bool, maxBytes in
 	}
 	defer old.Release()
 	page := Page{Index: u.Index}
-	for rest := old.Pairs; page.Next == nil; {
+	o := layer{changes, func(key, value []byte) bool { return page.add(key, value, value != nil, maxBytes) }}
+	for rest := old.Pairs; ; {
 		key, value, after, ok := cutPair(rest)
-		if len(changes) > 0 && (!ok || bytes.Compare(changes[0].key, key) <= 0) {
-			if ok && bytes.Equal(changes[0].key, key) {
-				rest = after
-			}
-			key, value, changes = changes[0].key, changes[0].value, changes[1:]
-		} else if rest = after; !ok {
+		if !ok && o.finish() {
 			page.Next = old.Next
-			break
 		}
-		if value != nil || ofChanges {
-			page.add(key, value, value != nil, maxBytes)
+		if rest = after; !ok || !o.visit(key, value) {
+			return page
 		}
 	}
-	return page
+}
+
+// A layer passes on what a scan finds, with changes in place of its pairs and between them, until add returns false.
+// The value of a deletion is nil.
+type layer struct {
+	changes []unwrittenChange // that have yet to be passed on
+	add     func(key, value []byte) bool
+}
+
+func (o *layer) visit(key, value []byte) bool {
+	for len(o.changes) > 0 {
+		c := &o.changes[0]
+		order := bytes.Compare(c.key, key)
+		if order > 0 {
+			break
+		}
+		o.changes = o.changes[1:]
+		if more := o.add(c.key, c.value); !more || order == 0 {
+			return more
+		}
+	}
+	return o.add(key, value)
+}
+
+// finish follows a scan that has come to its end.
+func (o *layer) finish() bool {
+	return !slices.ContainsFunc(o.changes, func(c unwrittenChange) bool { return !o.add(c.key, c.value) })
 }

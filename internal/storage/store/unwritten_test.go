@@ -41,13 +41,14 @@ func TestUnwrittenRecordsOverTheDiskGiveTheSpaceAsItWas(t *testing.T) {
 			s.Finish(running)
 		}
 		for ofChanges, got := range map[bool]map[string]string{false: {}, true: first} {
+			pager := Pager{Store: s, Unwritten: u}
 			for from, more := []byte(nil), true; more; more = from != nil {
-				page, err := s.ReadPage(trackedSpace, from, 700)
+				page, err := pager.ReadStripe(trackedSpace, from, nil, 700)
 				if ofChanges {
 					page, err = s.ReadChanges(trackedSpace, 1, 0, from, nil, 700)
+					page = u.Over(page, from, nil, 700)
 				}
 				must(t, err)
-				page = u.Over(page, from, nil, ofChanges, 700)
 				must(t, eachInOrder(page.Pairs, func(key, value []byte, present bool) error {
 					if got[string(key)] = string(value); !present && ofChanges {
 						delete(got, string(key))
@@ -58,7 +59,7 @@ func TestUnwrittenRecordsOverTheDiskGiveTheSpaceAsItWas(t *testing.T) {
 					t.Fatalf("seed %d: a page of index %d has %d bytes", seed, page.Index, len(page.Pairs))
 				}
 			}
-			if !maps.Equal(got, want) {
+			if pager.Close(); !maps.Equal(got, want) {
 				t.Fatalf("seed %d, by changes %v: the copy has %d pairs, the source had %d, or they differ", seed, ofChanges, len(got), len(want))
 			}
 		}
@@ -81,9 +82,12 @@ func TestUnwrittenRecordsDoNotCarryAPageBeyondItsStripe(t *testing.T) {
 	for _, key := range []string{"a", "x", "y", "z"} {
 		s.Set(1, []byte(key), make([]byte, 100))
 	}
-	page, err := (&Pager{Store: s}).ReadStripe(1, nil, end, 250)
+	u := s.Unwritten(1, 0, 1, math.MaxInt64)
+	first, err := (&Pager{Store: s, Unwritten: u}).ReadStripe(1, nil, end, 250)
 	must(t, err)
-	if page = s.Unwritten(1, 0, 1, math.MaxInt64).Over(page, nil, end, false, 250); string(page.Next) != "m" || len(page.Pairs) > 150 {
-		t.Errorf("the page has %d bytes, and the next begins at %q", len(page.Pairs), page.Next)
+	for _, page := range []Page{first, u.Over(Page{}, nil, end, 250)} {
+		if string(page.Next) != "m" || len(page.Pairs) > 150 {
+			t.Errorf("the page has %d bytes, and the next begins at %q", len(page.Pairs), page.Next)
+		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 
 // Warm has the ingest fill a cache for its space from now on. [Store.Adopt] puts that to use.
 func (in *Ingest) Warm(caching Caching) {
-	if in.caching = caching; in.cache == nil && !in.whole {
+	if in.caching = caching; in.cache == nil && !in.whole && caching != CacheNothing {
 		in.cache = newCache(in.room)
 		in.cache.warming = true
 	}

@@ -91,7 +91,7 @@ func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
 	for _, wait := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
 			scenario(t, calm(2, 5), func(s *simulation) {
-				mover, resident, holder := s.leaveOneHolder(wait > 0, func(*member) {})
+				mover, resident, holder := s.leaveOneHolder(wait > 0, func(holder *member) { holder.hardware.Hung = []string{"serve"} })
 				s.awaitEvents("waited for a copy", 2)
 				s.ask(resident, testservice.Task{}) // with whose entry the holder saves that the takeover is committed
 				s.pass(time.Second)
@@ -99,6 +99,7 @@ func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
 				s.pass(wait)
 				s.expect(wait == 0 || s.reached["event: copy kept for peers"] == 1, "the holder has written no duplicate")
 				holder.cutPower()
+				holder.hardware.Hung = nil
 				holder.start()
 				s.MendAll()
 				s.awaitEvents("copy fetched from a peer", 2)
