@@ -99,9 +99,11 @@ func (c cockpit) Held() landscape.Held {
 
 func (c cockpit) Order(o *request.Order) (response *apiv1.OrderResponse, err error) {
 	response, o.Request.Key = new(apiv1.OrderResponse), c.s.operator.key()
-	c.waitFor(1, waitLimit, func(_ int, done func()) {
-		c.s.command(&request.Command{Kind: &request.Command_Order{Order: o}}, response, func(refusal error) { err = refusal; done() })
-	})
+	answered := false
+	c.s.command(&request.Command{Kind: &request.Command_Order{Order: o}}, response, func(refusal error) { err, answered = refusal, true })
+	for end := c.s.Now() + waitLimit; !answered; c.pass(500 * time.Microsecond) {
+		c.s.expect(c.s.Now() <= end, "the autopilot's order has had no answer for %v", waitLimit)
+	}
 	c.s.operator.accepted = append(c.s.operator.accepted, response.Moves...)
 	return response, err
 }
@@ -246,14 +248,7 @@ func TestTheAutopilotGivesNothingToAHotGroupThatHasJustRestarted(t *testing.T) {
 		s.pass(time.Second)
 		s.restart(s.groups[1].members)
 		s.await(waitLimit, func() string { return unless(s.groups[1].leader() != nil, "no leader") })
-		s.expect(len(s.fly(2*time.Second)) > 0, "nothing has moved")
-		given := 0
-		for _, m := range s.operator.accepted { // a later order may know that load, and then finds room for two at the most
-			if m.Destination != 2 {
-				given++
-				s.expect(m.Order > 1 && given <= 2, "%s has gone to group %d in order %d", m.Address, m.Destination, m.Order)
-			}
-		}
+		s.expectOnlyTo(s.fly(2500*time.Millisecond), 2)
 		stop0()
 		stop1()
 		stop2()

@@ -109,6 +109,10 @@ func TestATroubleThatPassesMovesNothing(t *testing.T) {
 	for name, trouble := range map[string]func(s *simulation, services []*service){
 		"a spike": func(s *simulation, services []*service) { s.surgeOn(services, 2.5, 120*time.Millisecond) },
 		"a burst": func(s *simulation, services []*service) { s.surgeOn(services, 60, 10*time.Millisecond) },
+		"a deep slow spell": func(s *simulation, _ []*service) {
+			s.After(time.Second, func() { s.setPaces(12) })
+			s.After(time.Second+250*time.Millisecond, func() { s.setPaces(1) })
+		},
 		"a slow spell": func(s *simulation, services []*service) {
 			s.setPaces(0.1, 0.1, 0.1)
 			s.surgeOn(services, 2, 3*time.Second)
