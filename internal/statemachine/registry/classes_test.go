@@ -51,6 +51,24 @@ func TestAnInstanceIsWhereItsPartitionIs(t *testing.T) {
 	}
 }
 
+func TestPartitionsAreSpreadHoweverManyServicesTheGroupsHave(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(2, 1)
+	crowd := &apiv1.DeployRequest{Module: &apiv1.Module{Code: []byte("code")}}
+	for i := range 10 {
+		crowd.Services = append(crowd.Services, &apiv1.NewService{Address: fmt.Sprint("crowd", i), Group: new(uint32(0))})
+	}
+	must(0, h.do(&request.Command{Kind: &request.Command_Deploy{Deploy: crowd}}, nil))(t)
+	deployed, on := new(apiv1.DeployResponse), [2]int{}
+	must(0, h.do(deployClass("cart", 8), deployed))(t)
+	for _, s := range deployed.Services {
+		on[s.Group]++
+	}
+	if on != [2]int{4, 4} {
+		t.Errorf("the groups have %v partitions", on)
+	}
+}
+
 func TestWhatAClassRefuses(t *testing.T) {
 	h := newHarness(t, true)
 	h.found(2, 1)

@@ -36,7 +36,7 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 			return nil, nil, err
 		}
 	}
-	places, err := r.place(c, services, module)
+	places, err := r.place(c, services, module, class != nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -142,7 +142,7 @@ func (r *Registry) vetNewServices(c *request.Command, services []*apiv1.NewServi
 }
 
 // place returns a group for each service: the one that it names, or else the emptiest that isn't down and has room for the module.
-func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte) ([]uint32, error) {
+func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte, partitions bool) ([]uint32, error) {
 	open, room := r.openGroups(), r.roomFor(c, nil)
 	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
 		open = up
@@ -156,7 +156,7 @@ func (r *Registry) place(c *request.Command, services []*apiv1.NewService, modul
 			named[i] = r.group(s.GetGroup())
 		}
 	}
-	room.Avoid = c.Avoid
+	room.Avoid, room.Evenly = c.Avoid, partitions
 	return room.Place(named, open, module)
 }
 

@@ -28,6 +28,8 @@ type Room struct {
 	Preferred func(g *record.Group, module []byte) bool
 	// Avoid names the groups that it otherwise chooses last. The planner has found them hot, sick or short of room.
 	Avoid []uint32
+	// Evenly has Place give equally good groups equal numbers, however many services they have. A class's partitions share one load.
+	Evenly bool
 
 	limits   *limits.Shared
 	use      *ModuleUse
@@ -140,7 +142,11 @@ func (r *Room) Place(named, open []*record.Group, module []byte) ([]uint32, erro
 		ranks[g.Id] = r.rank(g, module)
 	}
 	better := func(a, b *record.Group) int {
-		return cmp.Or(cmp.Compare(ranks[a.Id], ranks[b.Id]), cmp.Compare(a.Services+r.placed[a.Id], b.Services+r.placed[b.Id]))
+		turn := 0
+		if r.Evenly {
+			turn = cmp.Compare(r.placed[a.Id], r.placed[b.Id])
+		}
+		return cmp.Or(cmp.Compare(ranks[a.Id], ranks[b.Id]), turn, cmp.Compare(a.Services+r.placed[a.Id], b.Services+r.placed[b.Id]))
 	}
 	places, service := make([]uint32, len(named)), &record.Service{Module: module}
 	for i, g := range named {
