@@ -104,10 +104,11 @@ func (r Reader) Read(ofInterest func(group uint32) bool, baselines map[uint32]*c
 	}
 	loads := r.Loads(asks)
 	held, listed := r.Held(), 0
+	refusing := held.TurnedAway(loads)
 	for i, load := range loads {
 		if load != nil && ofInterest(asks[i].Group) {
 			held.countWaiting(load)
-			since(baselines[asks[i].Group], load)
+			since(baselines[asks[i].Group], load, len(refusing[asks[i].Group]) > 0)
 		}
 		listed += len(load.GetTop())
 	}

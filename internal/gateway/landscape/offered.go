@@ -7,7 +7,7 @@ import (
 )
 
 // Plans go by what the calls that are offered would cost. A group measures only the calls that it runs, and averages them over
-// seconds. This file adds those that wait or are refused, and narrows the average to the time since a surge began.
+// seconds. This file adds those that wait or are refused, and since.go narrows the average to the time since a surge began.
 
 // Rates are a group's over some time.
 type Rates struct {
@@ -64,71 +64,6 @@ func (h Held) Backlog(group uint32, load *control.Load) int64 {
 		}
 	}
 	return calls
-}
-
-// A service with fewer calls than quietCalls between two readings, and less than quietShare of a rate, may have had them by chance.
-const (
-	quietCalls = 4
-	quietShare = 0.01
-)
-
-// since rewrites the loads in a reading of all services to those since an earlier one, which may be nil.
-func since(earlier, now *control.Load) {
-	rates, ok := RatesSince(earlier, now)
-	if !ok {
-		return
-	}
-	seconds := float64(now.Totals.ElapsedNanos-earlier.Totals.ElapsedNanos) / 1e9
-	before := make(map[uint32]*control.ServiceLoad, len(earlier.Top))
-	for _, s := range earlier.Top {
-		before[s.Service] = s
-	}
-	busy, log, growth := make([]part, len(now.Top)), make([]part, len(now.Top)), make([]float64, len(now.Top))
-	fuel, received := 1.0, 1.0
-	for i, s := range now.Top {
-		was := before[s.Service]
-		calls, piled := float64(max(1, s.Calls-was.GetCalls())), float64(max(0, s.Waiting-was.GetWaiting()))
-		few := calls+piled < quietCalls
-		busy[i] = part{float64(max(0, s.Fuel-was.GetFuel())), s.Busy, few}
-		log[i] = part{float64(max(0, s.ReceivedBytes-was.GetReceivedBytes())), float64(s.LogBytesPerSecond), few}
-		fuel, received = fuel+busy[i].seen, received+log[i].seen
-		growth[i], s.CallsPerSecond = 1+piled/calls, (calls+piled)/seconds
-	}
-	apportion(busy, rates.Busy/fuel, quietShare*rates.Busy)
-	apportion(log, min(float64(rates.Log)/received, 1/seconds), quietShare*float64(rates.Log))
-	for i, s := range now.Top {
-		s.Busy, s.LogBytesPerSecond = busy[i].seen*growth[i], int64(log[i].seen*growth[i])
-	}
-	now.Busy, now.LogBytesPerSecond = rates.Busy, rates.Log
-}
-
-// A part is one service's of a rate.
-type part struct {
-	seen  float64 // between two readings
-	usual float64 // by the group's own estimate
-	quiet bool
-}
-
-// apportion scales what was seen to a rate. Which of the quiet services had a call says little, so they share their sum as they usually
-// do. Only what that sum has grown by goes to those that were seen.
-func apportion(parts []part, scale, quietBelow float64) {
-	var seen, usual float64
-	for i := range parts {
-		p := &parts[i]
-		p.seen *= scale
-		if p.quiet = p.quiet && p.seen < quietBelow; p.quiet {
-			seen, usual = seen+p.seen, usual+p.usual
-		}
-	}
-	if seen == 0 || usual == 0 {
-		return
-	}
-	steady := min(seen, usual)
-	for i := range parts {
-		if p := &parts[i]; p.quiet {
-			p.seen = p.usual/usual*steady + p.seen/seen*(seen-steady)
-		}
-	}
 }
 
 // RefusedOf lists the calls that a gateway has lately refused.

@@ -5,7 +5,11 @@
 // the shortest window that holds enough of its calls. journal/one-planner.md has the figures.
 package gauge
 
-import "math"
+import (
+	"math"
+
+	"meridian/internal/platform/luck"
+)
 
 // Use is what a service has used in each second of some time.
 type Use struct {
@@ -106,9 +110,23 @@ const leastTrust = 0.05
 
 // Settle corrects the estimates of all of a group's services, given what the quiet ones have lately used together.
 //
-// Even a long window has few of a quiet service's calls, so the busiest of a thousand are mostly the luckiest. Each is therefore drawn
-// toward their mean, by the part of their variance that chance explains. Then they are scaled to their sum, which is not in doubt.
+// The busiest of many services are partly the luckiest, which is discounted. Even a long window has few of a quiet service's calls, and
+// each has a window of its own. So those are drawn toward their mean, by the part of their variance that chance explains. Then they are
+// scaled to their sum, which is not in doubt.
 func Settle(estimates []Estimate, quiet Use) {
+	var calls []float64
+	for _, e := range estimates {
+		if !e.Quiet {
+			calls = append(calls, e.calls)
+		}
+	}
+	luck.Discount(calls)
+	for i := range estimates {
+		if e := &estimates[i]; !e.Quiet {
+			times := calls[0] / e.calls
+			e.Busy, e.Log, calls = e.Busy*times, e.Log*times, calls[1:]
+		}
+	}
 	settle(estimates, float64(quiet.Busy), func(e *Estimate) *float64 { return &e.Busy })
 	settle(estimates, float64(quiet.Log), func(e *Estimate) *float64 { return &e.Log })
 }

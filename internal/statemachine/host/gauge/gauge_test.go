@@ -84,3 +84,11 @@ func TestASurgeAndItsEndShowAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyServicesAreNotOverratedEither(t *testing.T) {
+	if times := overrating(slices.Repeat([]float64{12}, 60), 30); times > 1.08 || times < 0.92 {
+		t.Errorf("%.2f times their load", times)
+	} else {
+		t.Logf("%.2f times their load", times)
+	}
+}
