@@ -31,6 +31,8 @@ const (
 	longestRetry = 2 * time.Second // the pause doubles up to this while it can't relieve a group
 	// maxMoves keeps one misjudged overload from spending the whole budget.
 	maxMoves = 250
+	// beyondALull is how much cooler a group must end up, for a plan to count on loads that have only just fallen elsewhere.
+	beyondALull = 0.1
 )
 
 // A Grid can be measured, and given orders.
@@ -60,8 +62,7 @@ type watch struct {
 	baseline   *control.Load // with all services, from when the group was first found pressed
 	failedAt   time.Duration // to relieve it
 	retryAfter time.Duration
-	backlog    int64 // at the last look
-	tended     bool  // it may need relief, or is getting some
+	tended     bool // it may need relief, or is getting some
 }
 
 // New returns a Pilot that has seen nothing.
@@ -105,7 +106,7 @@ func (w *watch) pauses(now time.Duration) bool { return now < w.failedAt+w.retry
 
 // restart follows a try at relieving the group. The first failure costs no pause: the loads of a surge's first half second are rough.
 func (w *watch) restart(now time.Duration, relieved bool) {
-	next := watch{backlog: w.backlog, tended: true}
+	next := watch{Watch: w.Restarted(), tended: true}
 	if !relieved {
 		next.failedAt = now
 		if w.failedAt != 0 && now-w.failedAt < 3*longestRetry {
@@ -131,13 +132,17 @@ func (p *Pilot) look(survey *request.Survey) (needy, warm []uint32) {
 		reading := balance.Reading{Busy: group.Load(), Lately: lately.Load(load), Waiting: held.Backlog(id, load), Refusing: len(refused[id]) > 0, Short: group.Short()}
 		// What a group shows while its moves run says nothing of its load afterwards.
 		cooling := slices.Contains(survey.Cooling, id)
-		if p.watches[id] == nil || cooling {
+		if p.watches[id] == nil {
 			p.watches[id] = new(watch)
 		}
 		w := p.watches[id]
-		w.backlog, w.tended = reading.Waiting, cooling || reading.Lately > hot
+		if cooling {
+			*w = watch{Watch: w.Restarted()}
+		}
+		w.tended = cooling || reading.Lately > hot
 		switch {
 		case cooling || w.pauses(now):
+			w.Note(reading.Waiting)
 		case w.Look(now, reading, hot):
 			needy = append(needy, id)
 		case !w.Pressed():
@@ -173,9 +178,10 @@ func (p *Pilot) plan(baselines map[uint32]*control.Load) (*landscape.Landscape, 
 	}
 	groups, limits := slices.Sorted(maps.Keys(baselines)), limitsOf(land.Survey.Autopilot)
 	plan, unhelped := rebalance(land.Grid, groups, limits)
-	if len(unhelped) > 0 {
+	if worst := land.Grid.After(plan.Moves).Worst(groups); len(unhelped) > 0 || worst > limits.Hot && land.Grid.Worst(groups) > 1 {
 		hopeful := land.Hopeful()
-		if other, fewer := rebalance(hopeful, groups, limits); len(fewer) < len(unhelped) {
+		other, fewer := rebalance(hopeful, groups, limits)
+		if len(fewer) < len(unhelped) || len(fewer) == len(unhelped) && hopeful.After(other.Moves).Worst(groups) < worst-beyondALull {
 			land.Grid, plan, unhelped = hopeful, other, fewer
 		}
 	}
@@ -190,7 +196,7 @@ func (p *Pilot) plan(baselines map[uint32]*control.Load) (*landscape.Landscape, 
 
 // rebalance also returns those of the groups that would not soon keep up.
 func rebalance(g balance.Grid, groups []uint32, limits balance.Limits) (plan balance.Plan, unhelped []uint32) {
-	plan = g.Rebalance(limits)
+	plan = g.Worthwhile(g.Rebalance(limits), limits)
 	return plan, slices.DeleteFunc(slices.Clone(groups), func(id uint32) bool { return g.SoonKeepsUp(id, plan.Moves) })
 }
 

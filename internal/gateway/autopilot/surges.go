@@ -29,15 +29,17 @@ const (
 // Listen makes the pause after a step, in which it relieves the groups that have a surge. It reports false if that was cut short for good.
 func (p *Pilot) Listen() bool {
 	var followed grid.GroupSet // each only once, since waits may be long for hours
+	suspects := func() []*suspect {
+		long := p.grid.LongWaits() &^ followed
+		followed |= long
+		return p.suspects(long)
+	}
 	for end := p.grid.Elapsed() + LookEvery; p.grid.Elapsed() < end; {
 		if !p.grid.Sleep(listenEvery) {
 			return false
 		}
-		if long := p.grid.LongWaits() &^ followed; long != 0 {
-			followed |= long
-			if p.relieveEarly(p.follow(p.suspects(long))) {
-				break // the survey is out of date
-			}
+		if p.relieveEarly(p.follow(suspects)) {
+			break // the survey is out of date
 		}
 	}
 	return true
@@ -57,20 +59,23 @@ func (p *Pilot) suspects(long grid.GroupSet) (suspects []*suspect) {
 			continue
 		}
 		if usual, known := p.reader.Seen.Rates(id); known {
-			suspects = append(suspects, &suspect{Surge: balance.Surge{Peak: w.backlog, UsualWork: usual.Work}, id: id})
+			suspects = append(suspects, &suspect{Surge: balance.Surge{Peak: w.Backlog(), UsualLoad: usual.Busy, UsualWork: usual.Work}, id: id})
 		}
 	}
 	return suspects
 }
 
 // follow looks at the suspects until some have a surge, or none can have. It returns the baselines of those that do.
-func (p *Pilot) follow(suspects []*suspect) map[uint32]*control.Load {
-	surging := map[uint32]*control.Load{}
-	for len(suspects) > 0 {
+func (p *Pilot) follow(further func() []*suspect) map[uint32]*control.Load {
+	surging, end := map[uint32]*control.Load{}, p.grid.Elapsed()+LookEvery
+	for suspects := further(); len(suspects) > 0; {
 		next := p.grid.Elapsed() + followEvery
 		suspects = p.lookClosely(suspects, surging)
 		if len(surging) > 0 || len(suspects) == 0 || !p.grid.Sleep(next-p.grid.Elapsed()) {
 			break
+		}
+		if p.grid.Elapsed() < end { // or the next step might never come
+			suspects = append(suspects, further()...)
 		}
 	}
 	return surging

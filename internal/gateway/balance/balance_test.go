@@ -199,6 +199,7 @@ func TestWatch(t *testing.T) {
 	for name, looks := range map[string][]Reading{ // only the last look finds that the group needs relief
 		"a burst, and then an overload":  {full, full, calm, full, full, full},
 		"a backlog that stops shrinking": backlog(1, 9000, 6000, 4500, 3000, 3000, 3100, 3100),
+		"a small one that shrinks":       backlog(1, 90, 70, 72, 75, 90),
 		"calls that pile up":             backlog(0.6, 2000, 6000, 9000),
 		"refusals":                       slices.Repeat([]Reading{{Lately: 0.8, Refusing: true}}, 3),
 		"heat that lasts":                slices.Concat([]Reading{hot, hot, hot, calm}, slices.Repeat([]Reading{hot}, 6)),
@@ -221,7 +222,7 @@ func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T)
 	plan, _ := g.Prepare(unlimited, 2<<30)
 	expect(t, plan, "a>1 b>2", "")
 	plan, _ = g.Prepare(unlimited, 8<<30)
-	expect(t, plan, "a>1 b>2 c>2", "")
+	expect(t, plan, "a>1 b>2 c>1", "")
 	for i, m := range plan.Moves {
 		g[0].Services[i].Staged = &Staged{To: m.To, Ready: true, Own: true}
 	}
@@ -232,15 +233,53 @@ func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T)
 
 	surge := slices.Clone(g)
 	surge[0] = group(0, g[0].Services[0], g[0].Services[1], g[0].Services[4], Service{Address: "c", Busy: 0.6, Bytes: 1 << 30, Staged: g[0].Services[2].Staged})
-	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>2", "")
-	surge[2].Busy = 0.3
-	expect(t, surge.Rebalance(unlimited), "c>1", "")
-	surge[0].Busy, surge[2].Busy = 1.05, 0.2 // now there is no time for a copy
+	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>1", "")
+	surge[1].Busy = 0.3
 	expect(t, surge.Rebalance(unlimited), "c>2", "")
+	surge[0].Busy, surge[1].Busy = 1.05, 0.2 // now there is no time for a copy
+	expect(t, surge.Rebalance(unlimited), "c>1", "")
 
 	g[0].Busy = 0.1
 	if _, needless := g.Prepare(unlimited, 8<<30); len(needless) != 3 {
 		t.Errorf("of a cool group's copies, %v are needless", needless)
+	}
+}
+
+func TestTheBusiestServiceStaysIfItWouldBeAsHotElsewhere(t *testing.T) {
+	staged := func(address string, busy float64, to uint32) Service {
+		return Service{Address: address, Busy: busy, Bytes: 1 << 30, Staged: &Staged{To: to, Ready: true, Own: true}}
+	}
+	g := Grid{group(0, staged("a", 0.76, 1), staged("b", 0.52, 2), staged("c", 0.41, 1)), group(1), group(2)}
+	expect(t, g.Rebalance(unlimited), "b>2 c>1", "group 0 stays at 76%")
+	g[0].Busy += 0.15 // that can't move
+	expect(t, g.Rebalance(unlimited), "a>1 b>2", "")
+}
+
+func TestMovesThatGainTooLittleAreNotWorthwhile(t *testing.T) {
+	for name, c := range map[string]struct {
+		hot, other   float64
+		moves, limit int
+		worthwhile   bool
+	}{
+		"a grid that is hot all over": {0.97, 0.8, 250, 250, false},
+		"that, and an overload":       {1.02, 0.8, 250, 250, true},
+		"a group with room":           {0.97, 0.3, 250, 250, true},
+		"a group with little room":    {0.8, 0.63, 100, 250, false},
+		"few moves allowed":           {0.8, 0.3, 10, 10, true},
+	} {
+		var services []Service
+		for i := range 2500 {
+			services = append(services, Service{Address: fmt.Sprint(i), Busy: c.hot / 2500})
+		}
+		g, limits := Grid{group(0, services...), group(1)}, Limits{Hot: DefaultHot, Moves: c.limit}
+		g[1].Busy = c.other
+		var plan Plan
+		for _, s := range services[:c.moves] {
+			plan.Moves = append(plan.Moves, Move{s, 0, 1})
+		}
+		if got := g.Worthwhile(plan, limits); (len(got.Moves) > 0) != c.worthwhile {
+			t.Errorf("%s: %d of %d moves are left. %v", name, len(got.Moves), len(plan.Moves), got.Notes)
+		}
 	}
 }
 

@@ -25,6 +25,49 @@ func (g Grid) After(moves []Move) Grid {
 	return after
 }
 
+// Worst returns the highest load among some groups.
+func (g Grid) Worst(groups []uint32) (load float64) {
+	for i := range g {
+		if slices.Contains(groups, g[i].ID) {
+			load = max(load, g[i].Load())
+		}
+	}
+	return load
+}
+
+// leastGain is by what share of Limits.Hot a group's load must fall, for moves that nobody has asked for. Less is the noise of its readings.
+const leastGain = 0.1
+
+// Worthwhile drops the moves from each group that keeps up, and has a new leader or would gain too little by them. They must gain twice as
+// much if they make another group hot. Otherwise they may gain less if they are all that the limits allow, since a later order can go on.
+func (g Grid) Worthwhile(p Plan, limits Limits) Plan {
+	after, heats := g.After(p.Moves), map[uint32]bool{}
+	for _, m := range p.Moves {
+		heats[m.From] = heats[m.From] || after.Find(m.To).Load() > limits.Hot
+	}
+	futile := map[uint32]bool{}
+	for i := range g {
+		from, least := &g[i], leastGain*limits.Hot
+		heats, gives := heats[from.ID]
+		if heats {
+			least *= 2
+		} else if len(p.Moves) >= limits.Moves {
+			least = 0
+		}
+		switch load := from.Load(); {
+		case !gives || from.Short() || load > 1:
+		case from.Unknown:
+			futile[from.ID] = true
+			p.note("group %d may only be working off the calls that have waited for its leader", from.ID)
+		case load-after[i].Load() < least:
+			futile[from.ID] = true
+			p.note("group %d stays at %.0f%%: moves would only bring it to %.0f%%", from.ID, 100*load, 100*after[i].Load())
+		}
+	}
+	p.Moves = slices.DeleteFunc(slices.Clone(p.Moves), func(m Move) bool { return futile[m.From] })
+	return p
+}
+
 // quickBytes is how much a group can give away in the second or so for which its callers can wait.
 const quickBytes = 2 * stageAboveBytes
 

@@ -1,12 +1,15 @@
 package balance
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Watch tells the autopilot when a group needs relief: not in a burst, nor while it only works off a
 // backlog, as it does after relief. Its zero value has seen nothing.
 type Watch struct {
 	pressed, hot spell
-	waiting      int64
+	backlogs     [5]int64 // at the last looks, the latest first
 }
 
 // A Reading is what one look at a group shows.
@@ -45,14 +48,27 @@ func (s *spell) lasts(now time.Duration, found bool, least time.Duration) bool {
 
 // Look takes a reading, and reports whether the group needs relief.
 func (w *Watch) Look(now time.Duration, r Reading, hot float64) bool {
-	backlogged, step := max(w.waiting, r.Waiting) >= minBacklog, w.waiting/20
-	piling, recovering := backlogged && r.Waiting > w.waiting+step, backlogged && r.Waiting < w.waiting-step
+	last := w.Backlog()
+	backlogged, step := max(last, r.Waiting) >= minBacklog, last/20
+	piling, recovering := backlogged && r.Waiting > last+step, backlogged && r.Waiting < last-step
 	// A small backlog is too uneven to end a spell. But while it shrinks, the trouble may be over before a move could help.
-	shrinking := r.Waiting < w.waiting && !r.Refusing
-	w.waiting = r.Waiting
+	shrinking := !r.Refusing && (r.Waiting < last || !backlogged && r.Waiting < slices.Max(w.backlogs[:]))
+	w.Note(r.Waiting)
 	pressed := w.pressed.lasts(now, piling || r.Lately > hot && (r.Refusing || r.Lately >= flatOut && !recovering), pressedFor)
 	return w.hot.lasts(now, r.Short || r.Busy > hot && !recovering, hotFor) || pressed && !shrinking
 }
+
+// Note takes only the backlog of a look, whose other figures say nothing.
+func (w *Watch) Note(backlog int64) {
+	copy(w.backlogs[1:], w.backlogs[:])
+	w.backlogs[0] = backlog
+}
+
+// Backlog returns that of the last look.
+func (w *Watch) Backlog() int64 { return w.backlogs[0] }
+
+// Restarted returns a Watch that knows only the backlogs.
+func (w *Watch) Restarted() Watch { return Watch{backlogs: w.backlogs} }
 
 // Overloaded judges by one look whether a group fails to keep up.
 func (r Reading) Overloaded() bool {
