@@ -58,6 +58,7 @@ func (l *leader) timeEntry(index uint64, out *machine.Output) {
 	}
 	l.sharer.governor.Add(l.r.world.Elapsed(), budget.Entry{
 		Wait: max(0, l.observations.steady.now().Sub(out.Now)), Steps: int64(l.proposer.allowance.last.turns.Steps), Backlogged: out.Wake <= out.Now,
+		Turns: l.proposer.allowance.last.turns.Took,
 	})
 }
 

@@ -182,13 +182,14 @@ func TestOnlyAnOverloadFromBeforeTheMovesMakesThemRelief(t *testing.T) {
 
 func TestAGroupWithMuchRoomAdmitsMovesThoughTheyLengthenItsEntries(t *testing.T) {
 	for _, c := range []struct {
-		room       float64
-		backlogged bool
-		want       float64
-	}{{0.9, false, 0.4}, {0.3, false, Floor}, {0.9, true, Floor}} {
+		room, turns float64
+		backlogged  bool
+		want        float64
+	}{{0.9, 0.05, false, 0.4}, {0.3, 0.4, false, Floor}, {0.9, 0.05, true, Floor}, {0.5, 0.05, false, 0.4}, {0.2, 0.05, false, 0.2}} {
 		g := newGroup()
 		entry := func(share float64) Entry {
-			return Entry{Wait: ms + time.Duration(share*float64(time.Second)), Steps: int64(g.now), Backlogged: c.backlogged && share > 0}
+			turns := time.Duration(c.turns * float64(g.now))
+			return Entry{Wait: ms + time.Duration(share*float64(time.Second)), Steps: int64(g.now), Turns: turns, Backlogged: c.backlogged && share > 0}
 		}
 		g.run(2*time.Second, Inputs{Room: c.room}, entry)
 		g.run(time.Second, Inputs{Room: c.room, Moving: true}, entry)

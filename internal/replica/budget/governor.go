@@ -23,6 +23,9 @@ type Governor struct {
 	entries int
 	cleared bool // one of those has left no call waiting
 
+	turns, turnsBefore time.Duration // see Entry; and when the interval began
+	handling           float64       // the share of the time that those have lately taken
+
 	steps    int64
 	calledAt time.Duration // when those last changed
 	keptUpAt time.Duration // when it last had no backlog, or moves were running
@@ -39,6 +42,8 @@ const (
 	firstPart = 1.0 / 3
 	// idlePart is the floor of ForMoves for a group that is all idle.
 	idlePart = 0.5
+	// callsPerTurns is about how many times as long as their turns calls take of the entries.
+	callsPerTurns = 2
 	// usualIntervals is over about how many the usual wait is averaged.
 	usualIntervals = 16
 	// leastIntervals are learnt whatever else runs, since a new leader has nothing to go by.
@@ -59,13 +64,14 @@ func NewGovernor(l *limits.Budget, now time.Duration) Governor {
 type Entry struct {
 	Wait       time.Duration // from its proposal until a majority had its results
 	Steps      int64         // that the group's services have taken so far
+	Turns      time.Duration // that those have taken
 	Backlogged bool          // it left calls waiting
 }
 
 // Add takes an entry whose results can leave now.
 func (g *Governor) Add(now time.Duration, e Entry) {
 	g.waited, g.entries, g.cleared = g.waited+e.Wait, g.entries+1, g.cleared || !e.Backlogged
-	if e.Steps != g.steps {
+	if g.turns = e.Turns; e.Steps != g.steps {
 		g.steps, g.calledAt = e.Steps, now
 	}
 }
@@ -82,6 +88,8 @@ func (g *Governor) Step(now time.Duration, in Inputs) {
 	if !g.limits.Interval.Reached(now - g.beganAt) {
 		return
 	}
+	handling := min(max(float64(g.turns-g.turnsBefore)/float64(now-g.beganAt), 0), 1)
+	g.handling, g.turnsBefore = g.handling+(handling-g.handling)/roomIntervals, g.turns
 	switch {
 	case g.uncalled(now):
 		g.grant, g.keptUpAt = unlimited, now
@@ -141,7 +149,8 @@ func (g *Governor) Grant() Grant { return g.grant }
 // ForMoves returns the share by which the registry admits the group's moves, given the leader's own room, since every commit needs that.
 //
 // Any work in the log makes the short entries of a nearly idle group several times as long, which its callers hardly feel. So
-// while it keeps up, it has a floor that grows with its room. The work outside the log still follows the Grant.
+// while it keeps up, it has a floor that grows with the time that its calls leave. Its room won't do for that, since the moves' own
+// work in the log takes from it. The work outside the log still follows the Grant.
 func (g *Governor) ForMoves(now time.Duration, room float64) float64 {
 	share := min(g.grant.Share, room)
 	switch {
@@ -150,5 +159,6 @@ func (g *Governor) ForMoves(now time.Duration, room float64) float64 {
 	case g.backlogged:
 		return share
 	}
-	return max(share, idlePart*room*room)
+	idle := max(room, 1-callsPerTurns*g.handling)
+	return max(share, min(room, idlePart*idle*idle))
 }
