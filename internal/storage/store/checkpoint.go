@@ -135,7 +135,7 @@ func (c *Checkpoint) write() error {
 	c.writeTotals(tables[0])
 	slices.Sort(c.drops)
 	slices.Sort(c.owns)
-	dropped, err := c.findDropped()
+	dropped, few, err := c.findDropped()
 	if err != nil {
 		return err
 	}
@@ -153,6 +153,8 @@ func (c *Checkpoint) write() error {
 		shared := tableFor(arrivalKey(sp), true)
 		_, owned := slices.BinarySearch(c.owns, sp)
 		switch _, gone := slices.BinarySearch(dropped, sp); {
+		case gone && few[sp] != nil:
+			few[sp].deleteIn(shared)
 		case gone:
 			shared.deleteRange(spaceRange(sp))
 		case tracks(c.tracked, sp) || s.copies.has(sp) && !owned:
@@ -187,6 +189,7 @@ func (c *Checkpoint) write() error {
 	if err := s.ingestCheckpoint(c.index, func() error { return s.unlistCopies(c.owns) }, tables); err != nil {
 		return err
 	}
+	dropped = slices.DeleteFunc(dropped, func(sp SpaceID) bool { return few[sp] != nil })
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
 	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped), c.reclaimRanges(), s.reclaimPieces(c.piles))
 }
@@ -225,29 +228,6 @@ func (c *Checkpoint) writeState(t *table) {
 			}
 		}
 	}
-}
-
-// findDropped returns, in order, the dropped spaces that have anything on the disk.
-func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
-	if len(c.drops) == 0 {
-		return nil, nil
-	}
-	// Any ingest that got past the drop has landed before this view is taken.
-	it, err := c.store.view()
-	if err != nil {
-		return nil, err
-	}
-	turns := c.store.newTurns()
-	for _, sp := range c.drops {
-		turns.yield()
-		r := spaceRange(sp)
-		if it.SetBounds(r.Start, r.End); it.First() {
-			dropped = append(dropped, sp)
-		} else if it.Error() != nil {
-			break
-		}
-	}
-	return slices.Compact(dropped), it.Close()
 }
 
 // A sortItem lets most comparisons be made without visiting the records.
