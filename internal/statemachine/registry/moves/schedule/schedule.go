@@ -13,7 +13,7 @@
 //   - Later moves may pass one that has to wait, but not use the room that it waits for, so none starves. Only one waiter reserves
 //     any one room; if all did, a long queue at one group would close every other.
 //   - A large copy starts at once, since it is its order's longest. It is held only while a much better move at either of its groups gets on,
-//     and that one is large too, or relieves an overloaded group.
+//     and that one is large too. One that is not urgent also waits for small ones that relieve either of its groups.
 //
 // See journal/admitting-moves.md and journal/short-mirrors.md.
 package schedule
@@ -194,7 +194,7 @@ func (r *room) reserve(l *limits.Registry, j *Job) {
 type group struct {
 	leaving, arriving [large + 1]room
 	largeRelief       float64 // the best of the large, hot moves that need it
-	urgentRelief      float64 // and of the urgent ones
+	urgentRelief      float64 // and of the small, urgent ones that leave it
 	hotOrdered        bool    // any hot move needs it
 	largeOrdered      bool    // a large move that is not staged needs it
 }
@@ -204,7 +204,7 @@ func (g *group) outranks(j *Job) bool {
 	if j.Staged {
 		return g.hotOrdered || g.largeOrdered
 	}
-	return g.largeRelief > muchBetter*j.relief() || !j.Throttled && g.urgentRelief > muchBetter*j.relief()
+	return g.largeRelief > muchBetter*j.relief() || !j.Throttled && !j.Urgent && g.urgentRelief > muchBetter*j.relief()
 }
 
 // Decide is given the jobs, of which those that have room are oldest first, and the slowdowns in percent of those groups that have named one.
@@ -324,7 +324,7 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			if g.largeOrdered = g.largeOrdered || ordered && classOf(l, j) == large; ordered && !j.Throttled {
 				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && classOf(l, j) == large {
 					g.largeRelief = max(g.largeRelief, j.relief())
-				} else if j.hot() && j.Urgent {
+				} else if j.hot() && j.Urgent && id == j.Source {
 					g.urgentRelief = max(g.urgentRelief, j.relief())
 				}
 			}
