@@ -2,8 +2,6 @@ package host
 
 import (
 	"bytes"
-	"encoding/binary"
-	"slices"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -32,15 +30,17 @@ func (e *sourceEnd) goesInLog(d *departure) bool {
 // wentInLog is for the offer of a move whose mirror has started.
 func (o Offer) wentInLog() bool { return !o.InRounds && o.Mirrored == 0 }
 
-// mirrorWhole begins a mirror with all of its service's pairs.
-func (e *sourceEnd) mirrorWhole(d *departure) {
-	s, m := d.service, d.mirror
-	m.open = slices.Grow(m.open, int(s.sum.Bytes+binary.MaxVarintLen32*s.sum.Keys))
+// sendWhole sends all of a service's pairs, as the first batch of its mirror. A drain passes hundreds of MiB a second through
+// here, so it makes no garbage.
+func (e *sourceEnd) sendWhole(d *departure) {
+	s, pairs := d.service, e.pairs[:0]
 	e.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
-		m.record(key, value, true)
+		pairs = store.AppendChange(pairs, key, value, true)
 		return true
 	})
-	d.commit(0, s.sum)
+	batch := &control.Changes{Move: uint64(d.move), Pairs: pairs, Through: e.env.Index, Digest: s.sum.Digest, Bytes: s.sum.Bytes, Keys: s.sum.Keys}
+	e.pairs, e.encoded = pairs, control.Append(append(e.encoded[:0], byte(grid.KindControl)), &control.Message{Kind: &control.Message_Changes{Changes: batch}})
+	e.sendBatch(d, e.encoded)
 }
 
 // A headway is how many bytes of whole services have yet to be acknowledged, by destination.
