@@ -123,8 +123,6 @@ func (c *Controller) Observe(now time.Duration, s Sample, p *Policy) {
 		if c.Warn(now, p); c.refusesLittle(now, s, p) || now-c.refusedAt >= p.Linger {
 			c.state = Calm
 		}
-	case s.Delay > p.Tolerance && !s.Spared: // one measure: a queue refuses what would wait longer
-		c.Declare(now)
 	case !long && (c.state == Calm || now-c.longAt >= p.Tolerance):
 		c.state = Calm
 	case c.state == Calm:
