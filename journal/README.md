@@ -60,6 +60,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
 - [cool-before-refusing](cool-before-refusing.md): ordering moves within a quarter of a second of a surge, and holding calls until they help.
 - [plans-without-luck](plans-without-luck.md): what a short look says of services' loads, and which orders are not worth giving.
+- [refuse-by-one-measure](refuse-by-one-measure.md): why a queue's wait alone doesn't decide on refusals.
 - [one-planner](one-planner.md): one model of capacity and health for all plans, loads of rarely called services, and taking a mistake back.
 - [an-autopilot-that-is-ready](an-autopilot-that-is-ready.md): staged moves, and noticing an overload in half a second.
 - [registry-state](registry-state.md): keeping the registry's other work out of a commit's way.

@@ -17,7 +17,7 @@ So every surge cost calls, even on a grid with room for all of them: 3 to 6% in 
 | the budget's own flag of overload | It needs 300 ms |
 | a larger tolerance of the expected wait | That wait assumes that no relief comes. A prototype with 1.5 s still refused in one run of three |
 | cancelling moves when a spike ends | Small moves commit 0.1 to 0.7 s after the order, so few would be left to cancel. Reasoned about, and not tried |
-| refusing by one measure | Not tried |
+| refusing by one measure | [It loses](refuse-by-one-measure.md) |
 
 ## On 32 quiet cores
 
@@ -67,7 +67,4 @@ In the simulation, of ten seeds each, so many moved a service:
 So spikes of 200 to 300 ms move services more often than before. Bursts no longer do: the slower rule saw a recovery only in a backlog of 1,000 calls, and now gives no order while any backlog shrinks.
 False orders were not counted on real processes.
 
-## Left open
-
-- A surge's first 100 ms show few calls of each of many tiny services. Such a plan can fall short, and a second order follows 2 s later.
-- A grid that is hot all over was seen to order 250 moves, to take one group from 97 to 88%.
+[Plans without luck](plans-without-luck.md) goes on from here.

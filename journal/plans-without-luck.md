@@ -19,3 +19,44 @@ A scenario failed for the same reason in one of 16 shifts of its timing: service
 
 The load was too low because a service whose calls all still waited counted for nothing.
 Package `luck` fits the distribution of the true rates to all counts. Drawing each toward the mean, as `gauge` does for quiet services, would do nothing here: one hot service makes all of the variance look real.
+`gauge` now discounts its busy services in the same way.
+
+## What else a trace of `draw wander` showed
+
+Each look of the autopilot was logged, on groups of one replica.
+
+| seen | now |
+|---|---|
+| A plan left a group at 94%, since the others' averages still showed a hot spot that had left: 66% for a group at about 5%. Their latest rates counted only if the group would otherwise stay saturated | They also count if that cools an overloaded group by a tenth more |
+| A group that was nearly full can't do 15% more work, which a surge had to show | It is enough that its machines are about as quick as usual |
+| A slight excess makes no new peak in two looks, and was left to the slower rule. One order came after 0.86 s | A look counts against a surge only if the backlog has fallen, or the group had time to spare |
+| Orders that took a group from 80 to 74%, or with 250 moves from 97 to 88% | A group that keeps up must gain a tenth of `--hot`, or a fifth if another group becomes hot |
+
+These were measured only together, in one run each on a busy machine. Seed 701 at 1.1 times its rates had eight orders with the discount alone, and three with all. Its longest wait fell from 551 to 379 ms.
+
+## False overloads
+
+Two scenarios were run in 16, and then 48, shifts of their timing: a weak destination, and a hot group that has just restarted. Each row adds to those above it.
+
+| | the weak destination fails | the restarted group fails |
+|---|---|---|
+| at first | 1 of 16 | 0 of 16 |
+| the discount | 2 of 16 | 1 of 16 |
+| a group that works off a backlog is judged by the calls that come, and the rules above | 3 of 16 | 0 of 16 |
+| a small backlog is compared with those of the last second | 1 of 48 | 2 of 48 |
+| **a rise within two standard deviations is no news, and a new leader's group must be offered more than it can do** | none of 48 | none of 48 |
+
+**A wrong guess:** that the weak group lost a further service because it was still working off its backlog. It was 72% busy with calls of 20 ms, and such a group is often full for 400 ms by chance.
+
+## The busiest service may stay
+
+In `surge` the busiest service alone takes three quarters of a group. Moved, it took its backlog to cold caches, and that group stood at 91 to 99%: `cooled_s` was 3 on a quiet machine of 32 cores.
+A plan now tries moving the others instead, and keeps that if no group ends hotter and no more is copied. Staging counts the busiest for half, so that the others are spread.
+With groups of one replica and services of 256 MiB, in one run each, the p99s of the surge's first two seconds went from 202 and 127 ms to 155 and 43, and `cooled_s` from 2 to 1.
+
+## Left open
+
+- **A spike of 300 ms still moves services.** When the order is given, after about 0.25 s, it looks just like the surge of `cool-unrefused`. An order after 0.35 s would add some 50 to 70 ms to that surge's longest wait, by reasoning, and that is at its target of 500 ms.
+  With groups of 7 the first move commits 0.2 to 0.3 s after the order, so cancelling could work there. But a wrong cancellation would cost refusals.
+- A service that clients call, on a group with a surge of hundreds of others, waited 0.8 to 2.4 s. In the two runs that were traced, that was at the gateway. By reading, its window shrinks to one call, and doubles only with each round trip through the busy group.
+- Deploys of single services, and revivals, are still dealt by count among the groups that the planner doesn't shun. Only a class's partitions are spread evenly.
