@@ -31,6 +31,8 @@ type Host interface {
 	SetTimer(name string, at int64, method string, body []byte)
 	CancelTimer(name string)
 	Destroy()
+	Fetch(r Request, onOutcome string, context []byte) error
+	Response() Response
 }
 
 type host = Host

@@ -66,7 +66,7 @@ const (
 	Rejected               // the call had no effect, and never will
 	NoReply                // the call ran, and its deferred reply ended without being given
 	// Lost is given only when an operator retires a dead group, and the outcome was lost with it. The call may
-	// have run or been rejected, and will not run from now on.
+	// have run or been rejected, and will not run from now on. A request to the outside has its own meanings: see Context.Fetch.
 	Lost
 )
 

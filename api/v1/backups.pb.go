@@ -462,6 +462,7 @@ type BackupStatus struct {
 	// Until somebody vouches for the clocks, these run no call that has no era:
 	RestoreUnvouched bool   `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"` // all services
 	RevivedUnvouched uint32 `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"` // so many that were revived
+	EgressHeld       bool   `protobuf:"varint,690,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"`                   // it has been restored with allowed hosts, and sends them nothing until ResumeEgress
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -571,6 +572,13 @@ func (x *BackupStatus) GetRevivedUnvouched() uint32 {
 		return x.RevivedUnvouched
 	}
 	return 0
+}
+
+func (x *BackupStatus) GetEgressHeld() bool {
+	if x != nil {
+		return x.EgressHeld
+	}
+	return false
 }
 
 // A BackupOrigin says how much of an earlier history a restored grid shares.
@@ -1143,7 +1151,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x04wait\x18\xa5\x06 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"A\n" +
 	"\vLastUpgrade\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf0\x03\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
@@ -1155,7 +1163,9 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\aorigins\x18\xa1\x06 \x03(\v2\x19.meridian.v1.BackupOriginR\aorigins\x12\"\n" +
 	"\flast_unnamed\x18\xa2\x06 \x01(\tR\vlastUnnamed\x12,\n" +
 	"\x11restore_unvouched\x18\xa3\x06 \x01(\bR\x10restoreUnvouched\x12,\n" +
-	"\x11revived_unvouched\x18\xa4\x06 \x01(\rR\x10revivedUnvouched\"o\n" +
+	"\x11revived_unvouched\x18\xa4\x06 \x01(\rR\x10revivedUnvouched\x12 \n" +
+	"\vegress_held\x18\xb2\x05 \x01(\bR\n" +
+	"egressHeld\"o\n" +
 	"\fBackupOrigin\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +

@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\x86\x19\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\x95\x1c\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -68,7 +68,13 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\fDeleteTenant\x12 .meridian.v1.DeleteTenantRequest\x1a!.meridian.v1.DeleteTenantResponse\x12P\n" +
 	"\vListTenants\x12\x1f.meridian.v1.ListTenantsRequest\x1a .meridian.v1.ListTenantsResponse\x12P\n" +
 	"\vSetAudience\x12\x1f.meridian.v1.SetAudienceRequest\x1a .meridian.v1.SetAudienceResponse\x12>\n" +
-	"\x05Usage\x12\x19.meridian.v1.UsageRequest\x1a\x1a.meridian.v1.UsageResponse\x12M\n" +
+	"\x05Usage\x12\x19.meridian.v1.UsageRequest\x1a\x1a.meridian.v1.UsageResponse\x12K\n" +
+	"\tSetEgress\x12\x1d.meridian.v1.SetEgressRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12K\n" +
+	"\tSetSecret\x12\x1d.meridian.v1.SetSecretRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12Q\n" +
+	"\fDeleteSecret\x12 .meridian.v1.DeleteSecretRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12M\n" +
+	"\n" +
+	"ListEgress\x12\x1e.meridian.v1.ListEgressRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12Q\n" +
+	"\fResumeEgress\x12 .meridian.v1.ResumeEgressRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12M\n" +
 	"\n" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12P\n" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a .meridian.v1.RevokeTokenResponse\x12M\n" +
@@ -118,52 +124,58 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*ListTenantsRequest)(nil),      // 38: meridian.v1.ListTenantsRequest
 	(*SetAudienceRequest)(nil),      // 39: meridian.v1.SetAudienceRequest
 	(*UsageRequest)(nil),            // 40: meridian.v1.UsageRequest
-	(*IssueTokenRequest)(nil),       // 41: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),      // 42: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),       // 43: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),            // 44: meridian.v1.AuditRequest
-	(*CallResponse)(nil),            // 45: meridian.v1.CallResponse
-	(*WhereResponse)(nil),           // 46: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),          // 47: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),         // 48: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),          // 49: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil),    // 50: meridian.v1.ListServicesResponse
-	(*LogsResponse)(nil),            // 51: meridian.v1.LogsResponse
-	(*InspectResponse)(nil),         // 52: meridian.v1.InspectResponse
-	(*AbandonResponse)(nil),         // 53: meridian.v1.AbandonResponse
-	(*ExportResponse)(nil),          // 54: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),          // 55: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),           // 56: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),       // 57: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),           // 58: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),       // 59: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),             // 60: meridian.v1.Explanation
-	(*CancelResponse)(nil),          // 61: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),           // 62: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),            // 63: meridian.v1.PlanResponse
-	(*PinResponse)(nil),             // 64: meridian.v1.PinResponse
-	(*Autopilot)(nil),               // 65: meridian.v1.Autopilot
-	(*StatusResponse)(nil),          // 66: meridian.v1.StatusResponse
-	(*TopResponse)(nil),             // 67: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),       // 68: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),        // 69: meridian.v1.AddGroupResponse
-	(*SetModuleBudgetResponse)(nil), // 70: meridian.v1.SetModuleBudgetResponse
-	(*DrainResponse)(nil),           // 71: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),     // 72: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),      // 73: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),      // 74: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),         // 75: meridian.v1.RolloutResponse
-	(*BackupResponse)(nil),          // 76: meridian.v1.BackupResponse
-	(*SnapshotResponse)(nil),        // 77: meridian.v1.SnapshotResponse
-	(*Tenant)(nil),                  // 78: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil),    // 79: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),     // 80: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),     // 81: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),           // 82: meridian.v1.UsageResponse
-	(*IssueTokenResponse)(nil),      // 83: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),     // 84: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),      // 85: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),           // 86: meridian.v1.AuditResponse
+	(*SetEgressRequest)(nil),        // 41: meridian.v1.SetEgressRequest
+	(*SetSecretRequest)(nil),        // 42: meridian.v1.SetSecretRequest
+	(*DeleteSecretRequest)(nil),     // 43: meridian.v1.DeleteSecretRequest
+	(*ListEgressRequest)(nil),       // 44: meridian.v1.ListEgressRequest
+	(*ResumeEgressRequest)(nil),     // 45: meridian.v1.ResumeEgressRequest
+	(*IssueTokenRequest)(nil),       // 46: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 47: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 48: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 49: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 50: meridian.v1.CallResponse
+	(*WhereResponse)(nil),           // 51: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 52: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 53: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 54: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 55: meridian.v1.ListServicesResponse
+	(*LogsResponse)(nil),            // 56: meridian.v1.LogsResponse
+	(*InspectResponse)(nil),         // 57: meridian.v1.InspectResponse
+	(*AbandonResponse)(nil),         // 58: meridian.v1.AbandonResponse
+	(*ExportResponse)(nil),          // 59: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 60: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 61: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 62: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 63: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 64: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 65: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 66: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 67: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 68: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 69: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 70: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 71: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 72: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 73: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 74: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 75: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 76: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 77: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 78: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 79: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 80: meridian.v1.RolloutResponse
+	(*BackupResponse)(nil),          // 81: meridian.v1.BackupResponse
+	(*SnapshotResponse)(nil),        // 82: meridian.v1.SnapshotResponse
+	(*Tenant)(nil),                  // 83: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 84: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 85: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 86: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 87: meridian.v1.UsageResponse
+	(*ListEgressResponse)(nil),      // 88: meridian.v1.ListEgressResponse
+	(*IssueTokenResponse)(nil),      // 89: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 90: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 91: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 92: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -207,57 +219,67 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	38, // 38: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
 	39, // 39: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
 	40, // 40: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
-	41, // 41: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	42, // 42: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	43, // 43: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	44, // 44: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	45, // 45: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	46, // 46: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	47, // 47: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	48, // 48: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	49, // 49: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	50, // 50: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	51, // 51: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
-	52, // 52: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
-	53, // 53: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
-	54, // 54: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	55, // 55: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	56, // 56: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	56, // 57: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	57, // 58: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	58, // 59: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	59, // 60: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	60, // 61: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	61, // 62: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	62, // 63: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	63, // 64: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	64, // 65: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	65, // 66: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	65, // 67: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	66, // 68: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	67, // 69: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	68, // 70: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	69, // 71: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	70, // 72: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
-	71, // 73: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	72, // 74: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	73, // 75: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	74, // 76: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	75, // 77: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	76, // 78: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
-	77, // 79: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
-	78, // 80: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	78, // 81: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	79, // 82: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	80, // 83: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	81, // 84: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	82, // 85: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	83, // 86: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	84, // 87: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	85, // 88: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	86, // 89: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	45, // [45:90] is the sub-list for method output_type
-	0,  // [0:45] is the sub-list for method input_type
+	41, // 41: meridian.v1.Grid.SetEgress:input_type -> meridian.v1.SetEgressRequest
+	42, // 42: meridian.v1.Grid.SetSecret:input_type -> meridian.v1.SetSecretRequest
+	43, // 43: meridian.v1.Grid.DeleteSecret:input_type -> meridian.v1.DeleteSecretRequest
+	44, // 44: meridian.v1.Grid.ListEgress:input_type -> meridian.v1.ListEgressRequest
+	45, // 45: meridian.v1.Grid.ResumeEgress:input_type -> meridian.v1.ResumeEgressRequest
+	46, // 46: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	47, // 47: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	48, // 48: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	49, // 49: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	50, // 50: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	51, // 51: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	52, // 52: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	53, // 53: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	54, // 54: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	55, // 55: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	56, // 56: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
+	57, // 57: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
+	58, // 58: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
+	59, // 59: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	60, // 60: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	61, // 61: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	61, // 62: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	62, // 63: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	63, // 64: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	64, // 65: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	65, // 66: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	66, // 67: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	67, // 68: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	68, // 69: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	69, // 70: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	70, // 71: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	70, // 72: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	71, // 73: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	72, // 74: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	73, // 75: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	74, // 76: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	75, // 77: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	76, // 78: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	77, // 79: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	78, // 80: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	79, // 81: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	80, // 82: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	81, // 83: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
+	82, // 84: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
+	83, // 85: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	83, // 86: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	84, // 87: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	85, // 88: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	86, // 89: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	87, // 90: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	88, // 91: meridian.v1.Grid.SetEgress:output_type -> meridian.v1.ListEgressResponse
+	88, // 92: meridian.v1.Grid.SetSecret:output_type -> meridian.v1.ListEgressResponse
+	88, // 93: meridian.v1.Grid.DeleteSecret:output_type -> meridian.v1.ListEgressResponse
+	88, // 94: meridian.v1.Grid.ListEgress:output_type -> meridian.v1.ListEgressResponse
+	88, // 95: meridian.v1.Grid.ResumeEgress:output_type -> meridian.v1.ListEgressResponse
+	89, // 96: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	90, // 97: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	91, // 98: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	92, // 99: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	50, // [50:100] is the sub-list for method output_type
+	0,  // [0:50] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -271,6 +293,7 @@ func file_api_v1_grid_proto_init() {
 	file_api_v1_access_proto_init()
 	file_api_v1_backups_proto_init()
 	file_api_v1_debug_proto_init()
+	file_api_v1_egress_proto_init()
 	file_api_v1_groups_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_rollout_proto_init()

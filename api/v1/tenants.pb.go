@@ -113,7 +113,8 @@ type Quotas struct {
 	Services      *uint32                `protobuf:"varint,1,opt,name=services,proto3,oneof" json:"services,omitempty"`
 	Bytes         *int64                 `protobuf:"varint,2,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"` // of keys and values
 	Modules       *uint32                `protobuf:"varint,3,opt,name=modules,proto3,oneof" json:"modules,omitempty"`
-	Cpu           *float64               `protobuf:"fixed64,4,opt,name=cpu,proto3,oneof" json:"cpu,omitempty"` // seconds of handlers' time in each second, from 0.001
+	Cpu           *float64               `protobuf:"fixed64,4,opt,name=cpu,proto3,oneof" json:"cpu,omitempty"`            // seconds of handlers' time in each second, from 0.001
+	Requests      *uint32                `protobuf:"varint,690,opt,name=requests,proto3,oneof" json:"requests,omitempty"` // to the outside, that one gateway sends at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Quotas) GetModules() uint32 {
 func (x *Quotas) GetCpu() float64 {
 	if x != nil && x.Cpu != nil {
 		return *x.Cpu
+	}
+	return 0
+}
+
+func (x *Quotas) GetRequests() uint32 {
+	if x != nil && x.Requests != nil {
+		return *x.Requests
 	}
 	return 0
 }
@@ -934,17 +942,19 @@ const file_api_v1_tenants_proto_rawDesc = "" +
 	"\aorigins\x18\x03 \x03(\tR\aorigins\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x1a\n" +
 	"\bservices\x18\x05 \x01(\rR\bservices\x12\x18\n" +
-	"\amodules\x18\x06 \x01(\rR\amodules\"\xa5\x01\n" +
+	"\amodules\x18\x06 \x01(\rR\amodules\"\xd4\x01\n" +
 	"\x06Quotas\x12\x1f\n" +
 	"\bservices\x18\x01 \x01(\rH\x00R\bservices\x88\x01\x01\x12\x19\n" +
 	"\x05bytes\x18\x02 \x01(\x03H\x01R\x05bytes\x88\x01\x01\x12\x1d\n" +
 	"\amodules\x18\x03 \x01(\rH\x02R\amodules\x88\x01\x01\x12\x15\n" +
-	"\x03cpu\x18\x04 \x01(\x01H\x03R\x03cpu\x88\x01\x01B\v\n" +
+	"\x03cpu\x18\x04 \x01(\x01H\x03R\x03cpu\x88\x01\x01\x12 \n" +
+	"\brequests\x18\xb2\x05 \x01(\rH\x04R\brequests\x88\x01\x01B\v\n" +
 	"\t_servicesB\b\n" +
 	"\x06_bytesB\n" +
 	"\n" +
 	"\b_modulesB\x06\n" +
-	"\x04_cpu\"#\n" +
+	"\x04_cpuB\v\n" +
+	"\t_requests\"#\n" +
 	"\aOrigins\x12\x18\n" +
 	"\aorigins\x18\x01 \x03(\tR\aorigins\"\x86\x01\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +

@@ -163,5 +163,8 @@ func backupLines(s *apiv1.BackupStatus) (lines []string) {
 	if s.GetOverdue() {
 		lines = append(lines, fmt.Sprintf("OVERDUE: there should be one that is at most %v old", s.MaxAge.AsDuration()))
 	}
+	if s.GetEgressHeld() {
+		lines = append(lines, egressHeld)
+	}
 	return append(lines, clockLines(s)...)
 }

@@ -25,7 +25,7 @@ func suitsOlderGrids(request any) bool {
 		return !q.ProveDisks // which it would take to be proved
 	case *apiv1.CallRequest, *apiv1.TrustDisksRequest, *apiv1.BackupRequest, *apiv1.SnapshotRequest,
 		*apiv1.WhereRequest, *apiv1.ListServicesRequest, *apiv1.ListMovesRequest, *apiv1.WaitsRequest, *apiv1.ExplainRequest, *apiv1.SlowCallsRequest,
-		*apiv1.PlanRequest, *apiv1.GetAutopilotRequest, *apiv1.TopRequest, *apiv1.ListTenantsRequest, *apiv1.UsageRequest, *apiv1.DirectoryRequest,
+		*apiv1.PlanRequest, *apiv1.GetAutopilotRequest, *apiv1.TopRequest, *apiv1.ListTenantsRequest, *apiv1.UsageRequest, *apiv1.ListEgressRequest, *apiv1.DirectoryRequest,
 		*apiv1.LogsRequest, *apiv1.InspectRequest, *apiv1.ListTokensRequest, *apiv1.AuditRequest:
 		return true
 	}

@@ -36,7 +36,7 @@ handlers may trap or take long.
 
 In a rollout seed the grid also switches to other builds, and faults strike at
 the steps of that. In a class seed the instances of a class are called, moved,
-migrated and destroyed.`,
+migrated and destroyed. In an egress seed services send requests to a simulated web.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -70,7 +70,10 @@ migrated and destroyed.`,
 	// Gains a class under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary ones,
 	// after any change to the host or to the routing of calls. See journal/classes.md.
 	f.BoolVar(&sweep.Classes, "classes", false, "run seeds that also have a class")
-	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts", "classes")
+	// Gains requests to the outside under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary
+	// ones, after any change to the host, to a leader's output or to package egress. See journal/requests-to-the-outside.md.
+	f.BoolVar(&sweep.Egress, "egress", false, "run seeds in which services also send requests to the outside")
+	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts", "classes", "egress")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
 	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
@@ -132,6 +135,8 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 			kind = " --wide"
 		} else if sweep.Classes {
 			kind = " --classes"
+		} else if sweep.Egress {
+			kind = " --egress"
 		} else if sweep.Rollouts {
 			kind = " --rollouts"
 		}

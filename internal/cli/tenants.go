@@ -29,10 +29,10 @@ Only its own tokens and services, and operators, can see or call its services, u
 
 // tenantFlags are a tenant's settings. Only those that are given go in a request.
 type tenantFlags struct {
-	services, modules uint32
-	bytes             sizeFlag
-	cpu               float64
-	origins           []string
+	services, modules, requests uint32
+	bytes                       sizeFlag
+	cpu                         float64
+	origins                     []string
 }
 
 func (f *tenantFlags) add(cmd *cobra.Command) *cobra.Command {
@@ -42,6 +42,7 @@ func (f *tenantFlags) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().Var(&f.bytes, "bytes", "its quota of stored keys and values, such as 1GiB; 0 is no limit")
 	cmd.Flags().Uint32Var(&f.modules, "modules", 0, "its quota of different modules in use; 0 is no limit")
 	cmd.Flags().Float64Var(&f.cpu, "cpu", 0, "its quota of handlers' time, in cores, such as 0.5; 0 is no limit")
+	cmd.Flags().Uint32Var(&f.requests, "requests", 0, "its quota of requests to the outside that one gateway sends at once; 0 is its share")
 	cmd.Flags().StringSliceVar(&f.origins, "origins", nil, `the origins of the web pages that it allows; "*" is any, and "" none`)
 	return cmd
 }
@@ -49,7 +50,7 @@ func (f *tenantFlags) add(cmd *cobra.Command) *cobra.Command {
 func (f *tenantFlags) given(r *remote) (*apiv1.Quotas, *apiv1.Origins) {
 	quotas := &apiv1.Quotas{
 		Services: ifGiven(r, "services", &f.services), Bytes: ifGiven(r, "bytes", (*int64)(&f.bytes)),
-		Modules: ifGiven(r, "modules", &f.modules), Cpu: ifGiven(r, "cpu", &f.cpu),
+		Modules: ifGiven(r, "modules", &f.modules), Cpu: ifGiven(r, "cpu", &f.cpu), Requests: ifGiven(r, "requests", &f.requests),
 	}
 	if !r.cmd.Flags().Changed("origins") {
 		return quotas, nil
@@ -94,7 +95,7 @@ func tenantSetCommand() *cobra.Command {
 			return printTenant(r, t)
 		}),
 	})
-	cmd.MarkFlagsOneRequired("services", "bytes", "modules", "cpu", "origins")
+	cmd.MarkFlagsOneRequired("services", "bytes", "modules", "cpu", "requests", "origins")
 	return cmd
 }
 
@@ -142,13 +143,14 @@ func writeTenants(w io.Writer, tenants ...*apiv1.Tenant) {
 		fmt.Fprintln(w, "No tenants.")
 		return
 	}
-	t := newTable(w, "TENANT", "MAX SERVICES", "MAX BYTES", "MAX MODULES", "MAX CPU", "ORIGINS")
+	t := newTable(w, "TENANT", "MAX SERVICES", "MAX BYTES", "MAX MODULES", "MAX CPU", "MAX REQUESTS", "ORIGINS")
 	for _, tenant := range tenants {
 		q, bytes := tenant.Quotas, "any"
 		if q.GetBytes() > 0 {
 			bytes = sizeText(q.GetBytes())
 		}
-		t.row(tenant.Name, limitText(q.GetServices(), "any"), bytes, limitText(q.GetModules(), "any"), limitText(q.GetCpu(), "any"), strings.Join(tenant.Origins, " "))
+		t.row(tenant.Name, limitText(q.GetServices(), "any"), bytes, limitText(q.GetModules(), "any"), limitText(q.GetCpu(), "any"),
+			limitText(q.GetRequests(), "any"), strings.Join(tenant.Origins, " "))
 	}
 	t.flush()
 }

@@ -55,7 +55,7 @@ func (all usageMetrics) Collect(out chan<- prometheus.Metric) {
 		}
 		q := u.Tenant.Quotas
 		for name, limit := range map[string]float64{
-			"services": float64(q.GetServices()), "modules": float64(q.GetModules()), "bytes": float64(q.GetBytes()), "cpu": q.GetCpu(),
+			"services": float64(q.GetServices()), "modules": float64(q.GetModules()), "bytes": float64(q.GetBytes()), "cpu": q.GetCpu(), "requests": float64(q.GetRequests()),
 		} {
 			if limit > 0 {
 				add(prometheus.GaugeValue, "quota_"+name, "The tenant's quota, if it has one.", limit)

@@ -15,8 +15,8 @@ import (
 var promisedToTenants = map[token.Role]string{
 	token.Any:    "Where",
 	token.Call:   "Call /v1/call/s/add /v1/pipeline",
-	token.View:   "ListServices ListMoves Status Top Waits SlowCalls Explain ListTenants Usage /metrics",
-	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant IssueToken RevokeToken ListTokens",
+	token.View:   "ListServices ListMoves Status Top Waits SlowCalls Explain ListTenants Usage ListEgress /metrics",
+	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant SetSecret DeleteSecret IssueToken RevokeToken ListTokens",
 }
 
 func TestATenantIsRefusedEveryEndpointThatIsNotPromisedToIt(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway"
 	"meridian/internal/gateway/console"
+	"meridian/internal/gateway/egress"
+	"meridian/internal/gateway/egress/web"
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
 	"meridian/internal/identity/topology"
@@ -66,6 +68,10 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,
 		Keep: n.keptRetirees,
 	}, w)
+	outside := web.New(nil, nil)
+	defer outside.Close()
+	sender := egress.New(egress.Config{Router: config.Router, Client: outside, Sealer: egress.Sealer(config.Key)}, w)
+	config.Metrics = append(config.Metrics, egressMetrics{sender})
 	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
 		config.Router.Retire(group)
 	}
@@ -94,6 +100,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
+	drain(sender)
 	if successorOf(ctx) != nil || errors.Is(context.Cause(ctx), errHandBack) {
 		n.keepListening(ctx, program.FileClients, listener)
 		listener.Close()

@@ -17,6 +17,7 @@ type leader struct {
 	r            *Replica
 	since        time.Duration
 	first        uint64 // the log's last index when the term began
+	released     uint64 // the last entry whose output it has sent
 	streamSender streamSender
 	observations observations
 	times        proposalTimes
@@ -69,8 +70,11 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
 		l.timeEntry(index, out)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
-			l.tellClients(len(f.Data), func() { l.r.sendToGateway(f.Gateway, f.Data) })
+			if f.Gateway != grid.AnyGateway || l.mayOffer(index) {
+				l.tellClients(len(f.Data), func() { l.r.sendToGateway(f.Gateway, f.Data) })
+			}
 		}
+		l.released = max(l.released, index)
 		l.streamSender.update(index, out.Streams)
 		l.streamSender.askForMissed()
 	})

@@ -300,6 +300,8 @@ func (r *Replica) Lost(peer grid.NodeID) {
 			r.node.Lost(int(peer.Index))
 		} else if r.leader != nil && peer.Group <= grid.Registry {
 			r.leader.streamSender.onLost(peer)
+		} else if peer.Group == grid.Gateways {
+			r.noteLostGateway(peer.Index)
 		}
 	})
 }

@@ -23,6 +23,8 @@ var serviceImports = map[string]hostFunc{
 	"reply_to":     {"Iii:i", (*instance).replyTo},
 	"set_timer":    {"iiIiiii:", (*instance).setTimer},
 	"cancel_timer": {"ii:", (*instance).cancelTimer},
+	"fetch":        {"iiiiiiii:i", (*instance).fetch},
+	"response":     {"ii:i", (*instance).response},
 	"destroy":      {":", (*instance).destroy},
 }
 
@@ -232,6 +234,10 @@ func (p *instance) makeCall(args []uint64, deadline int64) {
 		return
 	}
 	h := p.use(priceEffect, len(address)+len(method)+len(body)+len(onOutcome)+len(context))
+	if string(address) == OutsideAddress { // or a service that calls whatever it is told to could be made to send requests
+		args[0] = codeUnknownAddress
+		return
+	}
 	args[0] = p.codeOf(h.Call(address, method, body, onOutcome, context, deadline))
 }
 

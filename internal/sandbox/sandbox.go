@@ -41,6 +41,7 @@ type Message struct {
 	Body     []byte
 	Context  []byte // for an outcome: what the service attached to its call; for a timeout: the ticket, as eight bytes
 	Status   Status // for an outcome
+	Response []byte // for the outcome of a request to the outside: its outside.ResponseHead
 	Self     string
 	Caller   string // "" for a client; the callee for an outcome
 	Identity []byte // TENANT:SUBJECT of a client, or TENANT: of Caller; empty for a timer
@@ -66,7 +67,8 @@ type Host interface {
 	Next(from, to []byte) (key, value []byte, ok bool)
 	// Call may refuse with ErrUnknownAddress, ErrNoRoom or ErrTooLarge.
 	// An empty onOutcome means that the outcome is ignored. The deadline is
-	// on the clock of Message.Now, or 0 for none.
+	// on the clock of Message.Now, or 0 for none. A call to OutsideAddress
+	// is a request to a web server, and its method is the request's head.
 	Call(address, method, body, onOutcome, context []byte, deadline int64) error
 	// Reply answers the current call. Run uses it once, last, for a call whose
 	// handler has not deferred. Only a call's handler can defer, and only once.

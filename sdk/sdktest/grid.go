@@ -12,6 +12,7 @@ package sdktest
 import (
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -29,10 +30,15 @@ type Grid struct {
 	// Failures are the errors of outcome, timer and timeout handlers, which have no caller to tell. A real grid
 	// would try those again that have panicked.
 	Failures []error
+	// Repeats has each request to the outside sent twice unless it is AtMostOnce, as a real grid may after a failure.
+	Repeats bool
 
 	services map[string]*service
 	classes  map[string]*class
 	tenants  []string
+	servers  map[string]http.Handler // by HOST:PORT
+	secrets  map[string]secret
+	requests uint64 // made so far
 	queue    []func()
 	now      int64
 	serial   uint64 // the source of seeds and tickets
@@ -78,6 +84,8 @@ func New() *Grid {
 		MaxUnanswered: 1024,
 		services:      map[string]*service{},
 		classes:       map[string]*class{},
+		servers:       map[string]http.Handler{},
+		secrets:       map[string]secret{},
 		now:           time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
 	}
 }

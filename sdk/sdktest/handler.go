@@ -16,10 +16,11 @@ type handling struct {
 	grid      *Grid
 	service   *service
 	caller    caller
-	answer    answer   // of the current call, until it is deferred
-	fired     *timer   // the one whose handler this is
-	cancelled []string // timers' names
-	doomed    []uint64 // the tickets that were open at the last Destroy
+	answer    answer       // of the current call, until it is deferred
+	fired     *timer       // the one whose handler this is
+	cancelled []string     // timers' names
+	doomed    []uint64     // the tickets that were open at the last Destroy
+	response  sdk.Response // of the request whose outcome this is
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()
@@ -89,13 +90,14 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 	}
 }
 
-func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
-	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(h *handling, c *sdk.Context) error {
+func (g *Grid) runOutcome(s *service, callee caller, method string, o sdk.Outcome, response sdk.Response) {
+	g.noteFailure(s, method, g.atomically(s, callee, nil, func(h *handling, c *sdk.Context) error {
 		if h.destroyed() { // by a migration
 			return nil
 		} else if s.Outcomes[method] == nil {
 			return unknown(method)
 		}
+		h.response = response
 		return s.Outcomes[method](c, o)
 	}))
 }
@@ -213,7 +215,7 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 	answer := func(status sdk.Status, reply []byte) {
 		caller.unanswered--
 		if onOutcome != "" && caller.incarnation == incarnation {
-			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
+			g.runOutcome(caller, g.asCaller(address), onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context}, sdk.Response{})
 		}
 	}
 	h.calls = append(h.calls, func() {

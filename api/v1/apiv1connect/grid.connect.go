@@ -115,6 +115,16 @@ const (
 	GridSetAudienceProcedure = "/meridian.v1.Grid/SetAudience"
 	// GridUsageProcedure is the fully-qualified name of the Grid's Usage RPC.
 	GridUsageProcedure = "/meridian.v1.Grid/Usage"
+	// GridSetEgressProcedure is the fully-qualified name of the Grid's SetEgress RPC.
+	GridSetEgressProcedure = "/meridian.v1.Grid/SetEgress"
+	// GridSetSecretProcedure is the fully-qualified name of the Grid's SetSecret RPC.
+	GridSetSecretProcedure = "/meridian.v1.Grid/SetSecret"
+	// GridDeleteSecretProcedure is the fully-qualified name of the Grid's DeleteSecret RPC.
+	GridDeleteSecretProcedure = "/meridian.v1.Grid/DeleteSecret"
+	// GridListEgressProcedure is the fully-qualified name of the Grid's ListEgress RPC.
+	GridListEgressProcedure = "/meridian.v1.Grid/ListEgress"
+	// GridResumeEgressProcedure is the fully-qualified name of the Grid's ResumeEgress RPC.
+	GridResumeEgressProcedure = "/meridian.v1.Grid/ResumeEgress"
 	// GridIssueTokenProcedure is the fully-qualified name of the Grid's IssueToken RPC.
 	GridIssueTokenProcedure = "/meridian.v1.Grid/IssueToken"
 	// GridRevokeTokenProcedure is the fully-qualified name of the Grid's RevokeToken RPC.
@@ -214,6 +224,16 @@ type GridClient interface {
 	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
 	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
 	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
+	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
+	SetSecret(context.Context, *connect.Request[v1.SetSecretRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// DeleteSecret undoes SetSecret. Role: operate, or the tenant's deploy.
+	DeleteSecret(context.Context, *connect.Request[v1.DeleteSecretRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// ListEgress gives the hosts and the secrets' names of the token's own tenant, or to an operator of all. Role: view.
+	ListEgress(context.Context, *connect.Request[v1.ListEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// ResumeEgress lets a restored grid send requests to the outside. Role: operate.
+	ResumeEgress(context.Context, *connect.Request[v1.ResumeEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// IssueToken makes a token. Role: operate, or a tenant's deploy, for tokens that are no wider than its own.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
 	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate, or its tenant's deploy.
@@ -481,6 +501,36 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("Usage")),
 			connect.WithClientOptions(opts...),
 		),
+		setEgress: connect.NewClient[v1.SetEgressRequest, v1.ListEgressResponse](
+			httpClient,
+			baseURL+GridSetEgressProcedure,
+			connect.WithSchema(gridMethods.ByName("SetEgress")),
+			connect.WithClientOptions(opts...),
+		),
+		setSecret: connect.NewClient[v1.SetSecretRequest, v1.ListEgressResponse](
+			httpClient,
+			baseURL+GridSetSecretProcedure,
+			connect.WithSchema(gridMethods.ByName("SetSecret")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSecret: connect.NewClient[v1.DeleteSecretRequest, v1.ListEgressResponse](
+			httpClient,
+			baseURL+GridDeleteSecretProcedure,
+			connect.WithSchema(gridMethods.ByName("DeleteSecret")),
+			connect.WithClientOptions(opts...),
+		),
+		listEgress: connect.NewClient[v1.ListEgressRequest, v1.ListEgressResponse](
+			httpClient,
+			baseURL+GridListEgressProcedure,
+			connect.WithSchema(gridMethods.ByName("ListEgress")),
+			connect.WithClientOptions(opts...),
+		),
+		resumeEgress: connect.NewClient[v1.ResumeEgressRequest, v1.ListEgressResponse](
+			httpClient,
+			baseURL+GridResumeEgressProcedure,
+			connect.WithSchema(gridMethods.ByName("ResumeEgress")),
+			connect.WithClientOptions(opts...),
+		),
 		issueToken: connect.NewClient[v1.IssueTokenRequest, v1.IssueTokenResponse](
 			httpClient,
 			baseURL+GridIssueTokenProcedure,
@@ -551,6 +601,11 @@ type gridClient struct {
 	listTenants     *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
 	setAudience     *connect.Client[v1.SetAudienceRequest, v1.SetAudienceResponse]
 	usage           *connect.Client[v1.UsageRequest, v1.UsageResponse]
+	setEgress       *connect.Client[v1.SetEgressRequest, v1.ListEgressResponse]
+	setSecret       *connect.Client[v1.SetSecretRequest, v1.ListEgressResponse]
+	deleteSecret    *connect.Client[v1.DeleteSecretRequest, v1.ListEgressResponse]
+	listEgress      *connect.Client[v1.ListEgressRequest, v1.ListEgressResponse]
+	resumeEgress    *connect.Client[v1.ResumeEgressRequest, v1.ListEgressResponse]
 	issueToken      *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
 	revokeToken     *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	listTokens      *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
@@ -762,6 +817,31 @@ func (c *gridClient) Usage(ctx context.Context, req *connect.Request[v1.UsageReq
 	return c.usage.CallUnary(ctx, req)
 }
 
+// SetEgress calls meridian.v1.Grid.SetEgress.
+func (c *gridClient) SetEgress(ctx context.Context, req *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return c.setEgress.CallUnary(ctx, req)
+}
+
+// SetSecret calls meridian.v1.Grid.SetSecret.
+func (c *gridClient) SetSecret(ctx context.Context, req *connect.Request[v1.SetSecretRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return c.setSecret.CallUnary(ctx, req)
+}
+
+// DeleteSecret calls meridian.v1.Grid.DeleteSecret.
+func (c *gridClient) DeleteSecret(ctx context.Context, req *connect.Request[v1.DeleteSecretRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return c.deleteSecret.CallUnary(ctx, req)
+}
+
+// ListEgress calls meridian.v1.Grid.ListEgress.
+func (c *gridClient) ListEgress(ctx context.Context, req *connect.Request[v1.ListEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return c.listEgress.CallUnary(ctx, req)
+}
+
+// ResumeEgress calls meridian.v1.Grid.ResumeEgress.
+func (c *gridClient) ResumeEgress(ctx context.Context, req *connect.Request[v1.ResumeEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return c.resumeEgress.CallUnary(ctx, req)
+}
+
 // IssueToken calls meridian.v1.Grid.IssueToken.
 func (c *gridClient) IssueToken(ctx context.Context, req *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {
 	return c.issueToken.CallUnary(ctx, req)
@@ -871,6 +951,16 @@ type GridHandler interface {
 	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
 	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
 	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
+	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
+	SetSecret(context.Context, *connect.Request[v1.SetSecretRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// DeleteSecret undoes SetSecret. Role: operate, or the tenant's deploy.
+	DeleteSecret(context.Context, *connect.Request[v1.DeleteSecretRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// ListEgress gives the hosts and the secrets' names of the token's own tenant, or to an operator of all. Role: view.
+	ListEgress(context.Context, *connect.Request[v1.ListEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
+	// ResumeEgress lets a restored grid send requests to the outside. Role: operate.
+	ResumeEgress(context.Context, *connect.Request[v1.ResumeEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// IssueToken makes a token. Role: operate, or a tenant's deploy, for tokens that are no wider than its own.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
 	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate, or its tenant's deploy.
@@ -1134,6 +1224,36 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("Usage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridSetEgressHandler := connect.NewUnaryHandler(
+		GridSetEgressProcedure,
+		svc.SetEgress,
+		connect.WithSchema(gridMethods.ByName("SetEgress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridSetSecretHandler := connect.NewUnaryHandler(
+		GridSetSecretProcedure,
+		svc.SetSecret,
+		connect.WithSchema(gridMethods.ByName("SetSecret")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridDeleteSecretHandler := connect.NewUnaryHandler(
+		GridDeleteSecretProcedure,
+		svc.DeleteSecret,
+		connect.WithSchema(gridMethods.ByName("DeleteSecret")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridListEgressHandler := connect.NewUnaryHandler(
+		GridListEgressProcedure,
+		svc.ListEgress,
+		connect.WithSchema(gridMethods.ByName("ListEgress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridResumeEgressHandler := connect.NewUnaryHandler(
+		GridResumeEgressProcedure,
+		svc.ResumeEgress,
+		connect.WithSchema(gridMethods.ByName("ResumeEgress")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridIssueTokenHandler := connect.NewUnaryHandler(
 		GridIssueTokenProcedure,
 		svc.IssueToken,
@@ -1242,6 +1362,16 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridSetAudienceHandler.ServeHTTP(w, r)
 		case GridUsageProcedure:
 			gridUsageHandler.ServeHTTP(w, r)
+		case GridSetEgressProcedure:
+			gridSetEgressHandler.ServeHTTP(w, r)
+		case GridSetSecretProcedure:
+			gridSetSecretHandler.ServeHTTP(w, r)
+		case GridDeleteSecretProcedure:
+			gridDeleteSecretHandler.ServeHTTP(w, r)
+		case GridListEgressProcedure:
+			gridListEgressHandler.ServeHTTP(w, r)
+		case GridResumeEgressProcedure:
+			gridResumeEgressHandler.ServeHTTP(w, r)
 		case GridIssueTokenProcedure:
 			gridIssueTokenHandler.ServeHTTP(w, r)
 		case GridRevokeTokenProcedure:
@@ -1421,6 +1551,26 @@ func (UnimplementedGridHandler) SetAudience(context.Context, *connect.Request[v1
 
 func (UnimplementedGridHandler) Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Usage is not implemented"))
+}
+
+func (UnimplementedGridHandler) SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SetEgress is not implemented"))
+}
+
+func (UnimplementedGridHandler) SetSecret(context.Context, *connect.Request[v1.SetSecretRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SetSecret is not implemented"))
+}
+
+func (UnimplementedGridHandler) DeleteSecret(context.Context, *connect.Request[v1.DeleteSecretRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.DeleteSecret is not implemented"))
+}
+
+func (UnimplementedGridHandler) ListEgress(context.Context, *connect.Request[v1.ListEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.ListEgress is not implemented"))
+}
+
+func (UnimplementedGridHandler) ResumeEgress(context.Context, *connect.Request[v1.ResumeEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.ResumeEgress is not implemented"))
 }
 
 func (UnimplementedGridHandler) IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {

@@ -12,8 +12,8 @@ import (
 
 var service = sdk.Service{
 	Calls:    sdk.Calls{"add": add, "list": list, "checkout": checkout},
-	Outcomes: sdk.Outcomes{"reserved": reserved},
-	Timers:   sdk.Timers{"abandon": abandon},
+	Outcomes: sdk.Outcomes{"reserved": reserved, "paid": paid},
+	Timers:   sdk.Timers{"abandon": abandon, "charge": charge},
 }
 
 func init() { sdk.Serve(service) }
@@ -28,6 +28,9 @@ const (
 
 // add takes the name of a product. It replies once the stock has reserved one, or has none.
 func add(c *sdk.Context, product []byte) ([]byte, error) {
+	if _, paying := c.Get(order); paying {
+		return nil, errPaying
+	}
 	count(c, reserving, +1)
 	context := strconv.AppendUint(nil, uint64(c.Defer()), 10)
 	return nil, c.Call("stock@"+string(product), "take", nil, "reserved", context)
@@ -40,8 +43,13 @@ func reserved(c *sdk.Context, o sdk.Outcome) error {
 		reply = []byte(strconv.Itoa(count(c, items+product, +1)) + " " + product)
 		c.SetTimer("abandon", c.Now()+int64(keptFor), "abandon", nil)
 	}
-	ticket, _ := strconv.ParseUint(string(o.Context), 10, 64)
-	if err := c.ReplyTo(sdk.Ticket(ticket), reply); err != sdk.ErrNoTicket { // if the customer has left, the cart keeps the product
+	return answer(c, o.Context, reply)
+}
+
+// answer gives a reply that was deferred. If the customer has left, the handler's writes still count.
+func answer(c *sdk.Context, context, reply []byte) error {
+	ticket, _ := strconv.ParseUint(string(context), 10, 64)
+	if err := c.ReplyTo(sdk.Ticket(ticket), reply); err != sdk.ErrNoTicket {
 		return err
 	}
 	return nil
@@ -59,19 +67,30 @@ func list(c *sdk.Context, _ []byte) ([]byte, error) {
 	return []byte(strings.Join(lines, ", ")), nil
 }
 
-// checkout ends the cart. The customer's next call begins another.
+// checkout ends the cart, once it is paid for. The customer's next call begins another.
 func checkout(c *sdk.Context, _ []byte) ([]byte, error) {
 	if _, busy := c.Get(reserving); busy { // Destroy would drop those outcomes
 		return nil, errors.New("a product is still being reserved")
 	}
+	if _, paying := c.Get(order); paying {
+		return nil, errPaying
+	}
+	if payments != "" {
+		return nil, pay(c)
+	}
+	return sell(c), nil
+}
+
+func sell(c *sdk.Context) (reply []byte) {
 	bought, _ := list(c, nil)
 	c.Destroy()
-	return []byte(c.Key() + " bought: " + string(bought)), nil
+	return []byte(c.Key() + " bought: " + string(bought))
 }
 
 // abandon gives the products back to the stock.
 func abandon(c *sdk.Context, _ []byte) error {
-	if _, busy := c.Get(reserving); busy {
+	_, paying := c.Get(order)
+	if _, busy := c.Get(reserving); busy || paying {
 		c.SetTimer("abandon", c.Now()+int64(keptFor), "abandon", nil)
 		return nil
 	}

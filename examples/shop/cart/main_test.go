@@ -2,8 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"meridian/sdk"
@@ -46,5 +49,35 @@ func TestCarts(t *testing.T) {
 	}
 	if grid.Advance(keptFor); left["tea"] != 1 || len(grid.Instances("cart"))+len(grid.Failures) > 0 {
 		t.Errorf("after a month the stock is %v, the carts are %v, and the failures %v", left, grid.Instances("cart"), grid.Failures)
+	}
+}
+
+func TestACheckoutAsksAgainUntilItKnowsWhetherItHasPaid(t *testing.T) {
+	payments = "https://pay.example/charges"
+	defer func() { payments = "" }()
+	grid := sdktest.New()
+	grid.DeployClass("cart", service)
+	grid.DeployClass("stock", sdk.Service{Calls: sdk.Calls{"take": func(*sdk.Context, []byte) ([]byte, error) { return nil, nil }}})
+	expect := func(method, body, want string) {
+		t.Helper()
+		if got, err := grid.Call("cart@alice", method, body); !strings.HasPrefix(got, want) || got == "" && fmt.Sprint(err) != errPaying.Error() {
+			t.Fatalf("%s: got %q (%v), want %q", method, got, err, want)
+		}
+	}
+	expect("add", "tea", "1 tea")
+	expect("checkout", "", "not paid: requests to pay.example:443 are not allowed")
+
+	var keys []string
+	grid.SetSecret("payments", "Bearer sesame", "pay.example:443")
+	grid.Allow("pay.example:443", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if keys = append(keys, r.Header.Get("Idempotency-Key")); len(keys) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	expect("checkout", "", "the payment has yet to be confirmed")
+	expect("add", "tea", "")
+	expect("checkout", "", "")
+	if grid.Advance(askAgain); len(keys) != 2 || keys[0] != keys[1] || len(grid.Instances("cart"))+len(grid.Failures) > 0 {
+		t.Errorf("the server has had the keys %v, the carts are %v, and the failures %v", keys, grid.Instances("cart"), grid.Failures)
 	}
 }

@@ -84,6 +84,11 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridIssueTokenProcedure:      token.Operate,
 	apiv1connect.GridRevokeTokenProcedure:     token.Operate,
 	apiv1connect.GridListTokensProcedure:      token.Operate,
+	apiv1connect.GridListEgressProcedure:      token.View,
+	apiv1connect.GridSetEgressProcedure:       token.Operate,
+	apiv1connect.GridResumeEgressProcedure:    token.Operate,
+	apiv1connect.GridSetSecretProcedure:       token.Operate,
+	apiv1connect.GridDeleteSecretProcedure:    token.Operate,
 	apiv1connect.GridAuditProcedure:           token.Operate,
 }
 
@@ -247,7 +252,8 @@ func mayUndo(c *request.Command) bool {
 	case *request.Command_Order:
 		return kind.Order.AutopilotAfter == nil
 	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
-		*request.Command_SetAutopilot, *request.Command_SetModuleBudget, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant:
+		*request.Command_SetAutopilot, *request.Command_SetModuleBudget, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant,
+		*request.Command_SetEgress, *request.Command_SetSecret:
 		return true
 	}
 	return false

@@ -68,6 +68,7 @@ type Router struct {
 	tracker  *tracker
 
 	standIn           func(*control.Question) *control.Report
+	instructed        func(from grid.GroupID, instructions []byte)
 	ticking, flushing bool
 }
 
@@ -156,6 +157,8 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			g.answerFrames[from.Index]++
 			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
 			r.tracker.paceBy(g, r.tracker.takeAnswers(g, content))
+		case grid.FrameInstructions:
+			r.takeInstructions(g, content)
 		case grid.FrameResponse:
 			r.asker.takeResponse(from.Group, content)
 		}

@@ -35,7 +35,7 @@ var fixed = map[string]string{
 		schedule.hotLoad schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.cachingPerKey transfer.cachingPayback replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.retellRatio
 		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
-		budgets.TimerBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
+		budgets.TimerBytes budgets.RequestBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.firstOverrunShift transfer.catchUpBytesPerSecond replica.guessedSpeed`,
 	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,

@@ -30,6 +30,7 @@ type Shared struct {
 	Move     Move
 	Registry Registry
 	Client   Client
+	Egress   Egress
 }
 
 // Local limits change a node's speed and footprint, and never an outcome. They may differ between nodes.
@@ -41,6 +42,7 @@ type Local struct {
 	CatchUp   CatchUp
 	Budget    Budget
 	Router    Router
+	Sender    Sender
 }
 
 // Default returns the limits that a real grid runs with.

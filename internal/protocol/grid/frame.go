@@ -49,6 +49,12 @@ const (
 	FrameStillOverloaded
 )
 
+// FrameInstructions holds outside.Instructions for a gateway.
+const FrameInstructions FrameKind = 15
+
+// AnyGateway takes the place of a gateway's index, for a frame that goes to one of the leader's choice, and is never sent again.
+const AnyGateway = EveryGateway - 1
+
 // Frames between replicas.
 const (
 	FrameSlices    FrameKind = iota + 16 // leader to leader: part of a stream

@@ -57,6 +57,9 @@ func (n NodeID) String() string { return fmt.Sprintf("%v/%d", n.Group, n.Index) 
 // never twice.
 type ServiceID uint32
 
+// Outside is the callee of every request to a web server.
+const Outside ServiceID = 0
+
 // An Epoch counts a service's owners, from 1. Only a committed move raises it.
 type Epoch uint32
 

@@ -29,18 +29,22 @@ const (
 	KindLacks     // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
 	KindMigrate   // a group to its own service: Body is a host.migrationOrder. It never travels
 	KindTurnBack  // a gateway to a service's group: turn back the clients' calls that wait long for it. It is only a header
+	KindReport    // a gateway to a service: an outside.Report
 )
 
 // Obsolete reports whether only formats up to 26 send this kind. Such a message may still be on its way after an upgrade, and is dropped.
 func (k Kind) Obsolete() bool { return KindNoRoom < k && k < KindWhichLack }
 
 // FromGateway reports whether messages of this kind come from a gateway, and never by a stream.
-func (k Kind) FromGateway() bool { return k == KindClientCall || k == KindTurnBack }
+func (k Kind) FromGateway() bool { return k == KindClientCall || k == KindTurnBack || k == KindReport }
 
 // AppendTurnBack encodes a message of KindTurnBack.
 func AppendTurnBack(b []byte, to ServiceID, epoch Epoch) []byte {
 	return appendHeader(b, KindTurnBack, to, epoch)
 }
+
+// AppendReportHeader begins a message of KindReport. It has no epoch: it goes to a group that has had the service.
+func AppendReportHeader(b []byte, to ServiceID) []byte { return appendHeader(b, KindReport, to, 0) }
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
 func (k Kind) HasBacklog() bool { return k == KindOutcome || k == KindBacklog }

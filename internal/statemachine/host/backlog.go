@@ -66,7 +66,7 @@ func (s *service) backlog(full bool, beyond grid.Beyond) grid.Backlog {
 
 // noteBacklog takes what a callee has said of its mailbox.
 func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
-	if b == (grid.Backlog{}) && (len(h.noticed) == 0 || h.rows[callee].notice == nil) {
+	if b == (grid.Backlog{}) && (len(h.noticed) == 0 || h.rows[callee].notice == nil) || callee == grid.Outside {
 		return
 	}
 	n := h.noticeOf(callee)

@@ -33,7 +33,7 @@ func (f *ForeignCalls) Rewrite(key, value []byte) (_, _ []byte) {
 		p = calls.ReadPending(&v)
 	case record.TagRetry: // its outcome has come, but perhaps of a call that this grid has never run
 		p = timers.ReadRetry(&v).Pending
-	case record.TagRetryBody:
+	case record.TagRetryBody, record.TagRequest:
 		return nil, nil
 	default:
 		return key, value

@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outside"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/logbook"
@@ -73,7 +74,11 @@ func (w *shard) logRun(t *handler, err error) {
 }
 
 func (w *shard) logSend(s *service, call *calls.Pending, outcome *grid.Message) {
-	reason := outcome.Body[:min(len(outcome.Body), sandbox.MaxOutput)]
+	reason := outcome.Body
+	if call.Callee == grid.Outside {
+		_, reason = outside.SplitOutcome(reason)
+	}
+	reason = reason[:min(len(reason), sandbox.MaxOutput)]
 	ends, _ := s.ends(call)
 	w.log(s, &control.LogRecord{Key: string(ends.From), Callee: grid.InstanceAddress(w.host.rows[outcome.From].Address, ends.To), Error: reason, Lost: outcome.Status == grid.Lost})
 }

@@ -57,7 +57,7 @@ func (h *Host) addToOverflow(id grid.ServiceID, message []byte) {
 
 // refuseLargeReplies tells the sender of an outcome, if that is large, that there is no room for more.
 func (w *shard) refuseLargeReplies(outcome *grid.Message) {
-	if w.limits.SmallReplyBytes.Exceeded(len(outcome.Body)) {
+	if w.limits.SmallReplyBytes.Exceeded(len(outcome.Body)) && outcome.From != grid.Outside {
 		w.send(&grid.Message{Kind: grid.KindNoRoom, To: outcome.From, From: outcome.To})
 	}
 }

@@ -74,20 +74,27 @@ func (t *handler) storedBytes() int64 {
 func (t *handler) Call(address []byte, c *executor.Call) error {
 	s, w, e := t.service, t.service.shard, t.staged()
 	to, known := w.host.routes.Find(address)
-	if !known {
+	fetches := !known && string(address) == sandbox.OutsideAddress
+	if !known && !fetches {
 		to, c.Instance = w.host.findInstance(address)
 		known = w.host.knows(to) && grid.CheckKey(c.Instance) == nil
-	} else if w.host.rows[to].Partition {
+	} else if known && w.host.rows[to].Partition {
 		known = false // only its instances can be called
 	}
 	noteBytes := int(c.Bytes) - len(c.Method) - len(c.Body)
+	if fetches {
+		if err := checkRequest(c); err != nil {
+			return err
+		}
+		to = grid.Outside
+	}
 	if t.scoped || len(c.Instance) > 0 {
 		c.Bytes += int32(len(t.instance) + len(c.Instance))
 	}
 	switch c.Callee, c.Deadline = to, s.wallDeadline(int64(c.Deadline)); {
-	case !known || !w.host.rows[to].access.admitsService(s.tenant):
+	case !fetches && (!known || !w.host.rows[to].access.admitsService(s.tenant)):
 		return t.denyAddress()
-	case len(c.Method) > grid.MaxMethodBytes || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(noteBytes):
+	case len(c.Method) > grid.MaxMethodBytes && !fetches || len(c.Body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(noteBytes):
 		return sandbox.ErrTooLarge
 	case !w.ledger.DiskAllows(diskspace.Write):
 		w.env.Note("disk too full to call")

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/requests"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
@@ -66,6 +67,7 @@ type service struct {
 	timers     timers.Table
 	passing    timers.Passing
 	retries    timers.Retries
+	requests   *requests.Table // or nil: see requestTable
 	storedHead store.Sum
 	unlogged   holdUp // this replica's own
 }
@@ -259,7 +261,9 @@ func (s *service) saveRecords() {
 	s.tickets.Save()
 	s.sessions.Save()
 	s.timers.Save()
-	s.retries.Save()
+	if s.retries.Save(); s.requests != nil {
+		s.requests.Save()
+	}
 	s.sessions.SaveOutcomes()
 	s.records.Unsaved = 0
 }
@@ -296,5 +300,7 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 		s.timers.Restore(key, value, sum)
 	case record.TagRetry:
 		s.retries.Restore(key, value, sum)
+	case record.TagRequest, record.TagProgress:
+		s.requestTable().Restore(key, value, sum)
 	}
 }

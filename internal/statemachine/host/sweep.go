@@ -28,6 +28,7 @@ func (w *shard) sweep(s *service) int64 {
 	if s.SweepBy(max(next, s.clock)); awaited <= s.clock {
 		s.sweepAt = s.clock // callers are waiting for what is left
 	}
+	w.askForReview(s)
 	return int64(read) * budgets.ReviewWork
 }
 

@@ -127,7 +127,15 @@ func (e *Env) Respond(to Request, body []byte) {
 func (e *Env) Leading() bool { return e.leading }
 
 // Answer gives a gateway an encoded grid.Answer, which may be lost.
-func (e *Env) Answer(gateway uint16, answer []byte) {
+func (e *Env) Answer(gateway uint16, answer []byte) { e.gather(grid.FrameAnswers, gateway, answer) }
+
+// Instruct gives a gateway an encoded outside.Instruction, which may be lost.
+func (e *Env) Instruct(gateway uint16, instruction []byte) {
+	e.gather(grid.FrameInstructions, gateway, instruction)
+}
+
+// gather adds to one of the entry's frames for a gateway.
+func (e *Env) gather(kind grid.FrameKind, gateway uint16, answer []byte) {
 	if e.AddToHash(xxh3.HashSeed(answer, uint64(gateway))); !e.leading {
 		return
 	}
@@ -136,12 +144,12 @@ func (e *Env) Answer(gateway uint16, answer []byte) {
 		frames = &e.largeAnswers
 	}
 	for i := range *frames {
-		if f := &(*frames)[i]; f.Gateway == gateway && !e.Limits.Machine.AnswerFrameBytes.Reached(len(f.Data)) {
+		if f := &(*frames)[i]; f.Gateway == gateway && f.Data[0] == byte(kind) && !e.Limits.Machine.AnswerFrameBytes.Reached(len(f.Data)) {
 			f.Data = append(f.Data, answer...)
 			return
 		}
 	}
-	*frames = append(*frames, Frame{gateway, append(append(make([]byte, 0, 2048), byte(grid.FrameAnswers)), answer...)})
+	*frames = append(*frames, Frame{gateway, append(append(make([]byte, 0, 2048), byte(kind)), answer...)})
 }
 
 // AddToHash mixes a digest of changed state into the figure that replicas compare.

@@ -109,6 +109,12 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return r.setTenant(c, kind.SetTenant)
 	case *request.Command_DeleteTenant:
 		return nil, r.deleteTenant(c, kind.DeleteTenant.Name)
+	case *request.Command_SetEgress:
+		return r.setEgress(c, kind.SetEgress)
+	case *request.Command_SetSecret:
+		return r.setSecret(c, kind.SetSecret)
+	case *request.Command_ResumeEgress:
+		return r.resumeEgress(c), nil
 	case *request.Command_Note:
 		r.audit(c, 0, kind.Note.Action, "%s", kind.Note.Detail)
 		return nil, nil

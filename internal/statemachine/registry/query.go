@@ -54,6 +54,10 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 		return r.listTokens(in), nil
 	case *request.Query_Tenants:
 		return r.listTenants(kind.Tenants, in)
+	case *request.Query_Egress:
+		return r.listEgress(kind.Egress.GetTenant(), in), nil
+	case *request.Query_EgressPolicy:
+		return r.egressPolicy(kind.EgressPolicy), nil
 	case *request.Query_Revocations:
 		return r.revocations(), nil
 	case *request.Query_Audit:

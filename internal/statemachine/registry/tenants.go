@@ -117,8 +117,8 @@ func (r *Registry) configureTenant(c *request.Command, action string, t *record.
 	r.state.TenantsVersion++
 	r.tenants.Set(v.Name, t)
 	r.saveTenant(t)
-	r.audit(c, 0, action, "%s: services %d, bytes %d, modules %d, cpu %g, origins %v",
-		v.Name, v.Quotas.GetServices(), v.Quotas.GetBytes(), v.Quotas.GetModules(), v.Quotas.GetCpu(), v.Origins)
+	r.audit(c, 0, action, "%s: services %d, bytes %d, modules %d, cpu %g, requests %d, origins %v",
+		v.Name, v.Quotas.GetServices(), v.Quotas.GetBytes(), v.Quotas.GetModules(), v.Quotas.GetCpu(), v.Quotas.GetRequests(), v.Origins)
 	return r.describeTenant(t), nil
 }
 
@@ -168,6 +168,7 @@ func (r *Registry) deleteTenant(c *request.Command, name string) error {
 	id := grid.TenantRevocation(name)
 	r.records.PutBytes(record.NamedKey(record.RevokedKeys, id), []byte(id))
 	r.forgetTokens(func(t *apiv1.Token) bool { return t.Tenant == name })
+	r.forgetEgress(name)
 	r.audit(c, 0, "delete-tenant", "%s", name)
 	return nil
 }

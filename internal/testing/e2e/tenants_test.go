@@ -40,6 +40,7 @@ var doors = map[string]string{
 	"ListMoves": `{}`, "Status": `{}`, "Directory": `{}`, "GetAutopilot": `{}`, "Plan": `{"drain":0}`, "ListTokens": `{}`, "ListTenants": `{}`,
 	"Logs": `{"address":"ADDRESS"}`, "Inspect": `{"address":"ADDRESS"}`, "Abandon": `{"address":"ADDRESS","olderThan":"0s"}`,
 	"Usage": `{"services":true}`, "RevokeToken": `{"id":"none"}`, "IssueToken": `{}`, "SetTenant": `{"name":"none"}`,
+	"ListEgress": `{}`, "SetSecret": `{"name":"key","value":"open sesame","hosts":["pay.example:443"]}`, "DeleteSecret": `{"name":"none"}`,
 }
 
 // tryEveryDoor has one party try to reach another's service. The answers must be those for an address at which there is none.
@@ -90,7 +91,7 @@ func tryEveryDoor(u user, thief, victim party, hash string) {
 		silent(command, stdout+stderr)
 	}
 	if victim.tenant != "" {
-		for _, command := range []string{"token create ann --tenant %s", "tenant show %s", "tenant set %s --origins *", "tenant delete %s", "usage %s"} {
+		for _, command := range []string{"token create ann --tenant %s", "tenant show %s", "tenant set %s --origins *", "tenant delete %s", "usage %s", "egress allow pay.example:443 --tenant %s"} {
 			u.fails(thief.line(command, victim.tenant))
 		}
 	}

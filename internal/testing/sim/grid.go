@@ -91,6 +91,7 @@ func (s *simulation) startGateway(g *gateway) {
 			config.Lease, config.Keep = gatewayLease, func(retired []grid.GroupID) []grid.GroupID { g.saved = retired; return retired }
 		}
 		g.router = router.New(config, g.life)
+		s.startSender(g, config.Repeats)
 		for _, id := range g.saved {
 			g.router.Retire(id)
 		}

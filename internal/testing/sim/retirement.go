@@ -218,17 +218,18 @@ func (s *simulation) retireDrained(g *group) {
 // inheritances returns how often a move's service has changed owners with no move, since its last one. The registry does that to
 // a deleted or revived service whose owner was destroyed, and again only if that happens to the heir too.
 func (s *simulation) inheritances(m *apiv1.Move, last grid.Route, moved bool) grid.Epoch {
-	i := slices.IndexFunc(s.services, func(c *service) bool { return c.address == m.Address && c.doomed })
+	services := slices.Concat(s.services, s.errandServices())
+	i := slices.IndexFunc(services, func(c *service) bool { return c.address == m.Address && c.doomed })
 	if len(s.gone) == 0 || i < 0 {
 		return 0
 	} else if !moved {
-		last = grid.Route{Owner: s.services[i].born, Epoch: 1}
+		last = grid.Route{Owner: services[i].born, Epoch: 1}
 	}
 	if !s.group(last.Owner).destroyed || m.Source == uint32(last.Owner) {
 		return 0
 	}
 	most := len(s.gone) - slices.Index(s.gone, s.group(last.Owner))
-	if c := s.services[i]; !c.deleted {
+	if c := services[i]; !c.deleted {
 		most = min(most, c.revivals)
 	}
 	return grid.Epoch(max(1, min(int(m.Receipt.GetEpoch())-1-int(last.Epoch), most)))

@@ -16,7 +16,7 @@
 // Every third seed takes backups during the first part. It ends by restoring the last, and checking that grid too: see backups.go.
 //
 // A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
-// A class seed also has the instances of a class: see classes.go.
+// A class seed also has the instances of a class: see classes.go. An egress seed sends requests to the outside: see egress.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
@@ -130,6 +130,7 @@ type simulation struct {
 	operator operator
 	watch    watch
 	triggers []*trigger
+	web      *web     // nil unless services send requests to the outside
 	backups  *backups // nil unless the run takes some
 	origin   *backups // nil unless the grid is restored from the last of those
 

@@ -26,6 +26,7 @@ type Sweep struct {
 	Wide     bool // see RunWide
 	Rollouts bool // see RunRollouts
 	Classes  bool // see RunClasses
+	Egress   bool // see RunEgress
 	Workers  int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
@@ -100,6 +101,8 @@ func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
 		return RunRollouts(ctx, seed, log)
 	} else if w.Classes {
 		return RunClasses(ctx, seed, log)
+	} else if w.Egress {
+		return RunEgress(ctx, seed, log)
 	}
 	return Run(ctx, seed, log)
 }

@@ -51,7 +51,7 @@ impl std::fmt::Display for Error {
     }
 }
 
-fn sent(code: u32) -> Result<(), Error> {
+pub(crate) fn sent(code: u32) -> Result<(), Error> {
     match code {
         0 => Ok(()),
         1 => Err(Error::UnknownAddress),

@@ -5,8 +5,10 @@
 
 mod abi;
 mod context;
+mod fetch;
 
 pub use context::{Context, Error, Request, Ticket};
+pub use fetch::{Fetch, Response};
 
 /// What a handler is given. Any client can send a `Call` with the name of a timer's method, so match on both.
 pub enum Message<'a> {
@@ -26,7 +28,7 @@ pub enum Outcome<'a> {
     Rejected(&'a [u8]),
     /// It ran, and its deferred reply ended without being given.
     NoReply,
-    /// It may have had its effect. This follows only the loss of a whole group.
+    /// It may have had its effect. For a call, this follows only the loss of a whole group.
     Lost(&'a [u8]),
 }
 

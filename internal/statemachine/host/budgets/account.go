@@ -26,6 +26,7 @@ const (
 	SessionBytes = 128
 	TicketBytes  = 128
 	TimerBytes   = 128
+	RequestBytes = 256 // beside CallBytes, for a call to the outside
 	CallBytes    = 256 // it covers a small reply too, which therefore always has room
 )
 

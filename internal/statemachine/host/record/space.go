@@ -22,6 +22,8 @@ const (
 	TagMigrated       = 'j' // which alone of these is not in memory
 	TagCaller         = 'l'
 	TagPending        = 'p'
+	TagRequest        = 'q' // to the outside. It has a pending call too
+	TagProgress       = 'r' // of that
 	TagSession        = 's'
 	TagTimer          = 't'
 	TagRetry          = 'u'

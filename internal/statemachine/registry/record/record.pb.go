@@ -60,6 +60,8 @@ type State struct {
 	LastModule     uint64   `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
 	ModuleBudget   int64    `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
 	TenantsVersion uint64   `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
+	EgressVersion  uint64   `protobuf:"varint,690,opt,name=egress_version,json=egressVersion,proto3" json:"egress_version,omitempty"`
+	EgressHeld     bool     `protobuf:"varint,691,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"` // since a restore
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
 	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
@@ -328,6 +330,20 @@ func (x *State) GetTenantsVersion() uint64 {
 		return x.TenantsVersion
 	}
 	return 0
+}
+
+func (x *State) GetEgressVersion() uint64 {
+	if x != nil {
+		return x.EgressVersion
+	}
+	return 0
+}
+
+func (x *State) GetEgressHeld() bool {
+	if x != nil {
+		return x.EgressHeld
+	}
+	return false
 }
 
 func (x *State) GetWritten() int64 {
@@ -2070,7 +2086,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\x82\v\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xcc\v\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2112,7 +2128,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\vlast_module\x18( \x01(\x04R\n" +
 	"lastModule\x12#\n" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12'\n" +
-	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12\x18\n" +
+	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12&\n" +
+	"\x0eegress_version\x18\xb2\x05 \x01(\x04R\regressVersion\x12 \n" +
+	"\vegress_held\x18\xb3\x05 \x01(\bR\n" +
+	"egressHeld\x12\x18\n" +
 	"\awritten\x18) \x01(\x03R\awritten\x12\x1d\n" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +

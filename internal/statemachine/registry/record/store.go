@@ -34,6 +34,7 @@ const (
 	RevokedKeys                // id: the same
 	ModuleQueueKeys            // number: record.Module
 	TenantKeys                 // name: record.Tenant
+	EgressKeys                 // a tenant's name: request.EgressRules
 )
 
 // Key makes a key that sorts as its numbers do.

@@ -137,6 +137,9 @@ type Command struct {
 	//	*Command_SetTenant
 	//	*Command_DeleteTenant
 	//	*Command_SetAudience
+	//	*Command_SetEgress
+	//	*Command_SetSecret
+	//	*Command_ResumeEgress
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -525,6 +528,33 @@ func (x *Command) GetSetAudience() *v1.SetAudienceRequest {
 	return nil
 }
 
+func (x *Command) GetSetEgress() *v1.SetEgressRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetEgress); ok {
+			return x.SetEgress
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetSecret() *SetSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetSecret); ok {
+			return x.SetSecret
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResumeEgress() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ResumeEgress); ok {
+			return x.ResumeEgress
+		}
+	}
+	return false
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -633,6 +663,18 @@ type Command_SetAudience struct {
 	SetAudience *v1.SetAudienceRequest `protobuf:"bytes,74,opt,name=set_audience,json=setAudience,proto3,oneof"` // v1.SetAudienceResponse
 }
 
+type Command_SetEgress struct {
+	SetEgress *v1.SetEgressRequest `protobuf:"bytes,690,opt,name=set_egress,json=setEgress,proto3,oneof"` // EgressRulesList. The gateway has made its hosts canonical
+}
+
+type Command_SetSecret struct {
+	SetSecret *SetSecret `protobuf:"bytes,691,opt,name=set_secret,json=setSecret,proto3,oneof"` // EgressRulesList
+}
+
+type Command_ResumeEgress struct {
+	ResumeEgress bool `protobuf:"varint,692,opt,name=resume_egress,json=resumeEgress,proto3,oneof"` // EgressRulesList
+}
+
 func (*Command_Rollout) isCommand_Kind() {}
 
 func (*Command_Backup) isCommand_Kind() {}
@@ -684,6 +726,12 @@ func (*Command_SetTenant) isCommand_Kind() {}
 func (*Command_DeleteTenant) isCommand_Kind() {}
 
 func (*Command_SetAudience) isCommand_Kind() {}
+
+func (*Command_SetEgress) isCommand_Kind() {}
+
+func (*Command_SetSecret) isCommand_Kind() {}
+
+func (*Command_ResumeEgress) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1307,6 +1355,8 @@ type Query struct {
 	//	*Query_Survey
 	//	*Query_Tenants
 	//	*Query_Owners
+	//	*Query_Egress
+	//	*Query_EgressPolicy
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1471,6 +1521,24 @@ func (x *Query) GetOwners() *OwnersQuery {
 	return nil
 }
 
+func (x *Query) GetEgress() *v1.ListEgressRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Egress); ok {
+			return x.Egress
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetEgressPolicy() *EgressQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_EgressPolicy); ok {
+			return x.EgressPolicy
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -1523,6 +1591,14 @@ type Query_Owners struct {
 	Owners *OwnersQuery `protobuf:"bytes,420,opt,name=owners,proto3,oneof"` // Owners
 }
 
+type Query_Egress struct {
+	Egress *v1.ListEgressRequest `protobuf:"bytes,690,opt,name=egress,proto3,oneof"` // EgressRulesList
+}
+
+type Query_EgressPolicy struct {
+	EgressPolicy *EgressQuery `protobuf:"bytes,691,opt,name=egress_policy,json=egressPolicy,proto3,oneof"` // EgressPolicy
+}
+
 func (*Query_Rollout) isQuery_Kind() {}
 
 func (*Query_Services) isQuery_Kind() {}
@@ -1546,6 +1622,10 @@ func (*Query_Survey) isQuery_Kind() {}
 func (*Query_Tenants) isQuery_Kind() {}
 
 func (*Query_Owners) isQuery_Kind() {}
+
+func (*Query_Egress) isQuery_Kind() {}
+
+func (*Query_EgressPolicy) isQuery_Kind() {}
 
 type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2353,11 +2433,382 @@ func (x *Owners) GetFirstRetired() bool {
 	return false
 }
 
+// EgressRules are one tenant's, as the registry stores them.
+type EgressRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Hosts         []string               `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`                             // in order
+	Secrets       []*SealedSecret        `protobuf:"bytes,3,rep,name=secrets,proto3" json:"secrets,omitempty"`                         // by name
+	HostsAsOf     uint64                 `protobuf:"varint,4,opt,name=hosts_as_of,json=hostsAsOf,proto3" json:"hosts_as_of,omitempty"` // see registry/overtaking.go
+	SecretsAsOf   uint64                 `protobuf:"varint,5,opt,name=secrets_as_of,json=secretsAsOf,proto3" json:"secrets_as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EgressRules) Reset() {
+	*x = EgressRules{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EgressRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EgressRules) ProtoMessage() {}
+
+func (x *EgressRules) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EgressRules.ProtoReflect.Descriptor instead.
+func (*EgressRules) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EgressRules) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *EgressRules) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *EgressRules) GetSecrets() []*SealedSecret {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *EgressRules) GetHostsAsOf() uint64 {
+	if x != nil {
+		return x.HostsAsOf
+	}
+	return 0
+}
+
+func (x *EgressRules) GetSecretsAsOf() uint64 {
+	if x != nil {
+		return x.SecretsAsOf
+	}
+	return 0
+}
+
+type SealedSecret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hosts         []string               `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"` // see egress.Sealer
+	Key           []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`       // names the one that has sealed it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedSecret) Reset() {
+	*x = SealedSecret{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedSecret) ProtoMessage() {}
+
+func (x *SealedSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedSecret.ProtoReflect.Descriptor instead.
+func (*SealedSecret) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SealedSecret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SealedSecret) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *SealedSecret) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *SealedSecret) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// SetSecret deletes the secret if nothing is sealed in it.
+type SetSecret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Secret        *SealedSecret          `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSecret) Reset() {
+	*x = SetSecret{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSecret) ProtoMessage() {}
+
+func (x *SetSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSecret.ProtoReflect.Descriptor instead.
+func (*SetSecret) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetSecret) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SetSecret) GetSecret() *SealedSecret {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+type EgressRulesList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []*EgressRules         `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"` // with nothing sealed in their secrets
+	Held          bool                   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EgressRulesList) Reset() {
+	*x = EgressRulesList{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EgressRulesList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EgressRulesList) ProtoMessage() {}
+
+func (x *EgressRulesList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EgressRulesList.ProtoReflect.Descriptor instead.
+func (*EgressRulesList) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *EgressRulesList) GetTenants() []*EgressRules {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *EgressRulesList) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+type EgressQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Known         uint64                 `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"` // the version that the asker has, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EgressQuery) Reset() {
+	*x = EgressQuery{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EgressQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EgressQuery) ProtoMessage() {}
+
+func (x *EgressQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EgressQuery.ProtoReflect.Descriptor instead.
+func (*EgressQuery) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EgressQuery) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *EgressQuery) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+// An EgressPolicy is all that a gateway needs to know to send a tenant's requests.
+type EgressPolicy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises with every change, from 1. If the asker has it, the rest is left out
+	Rules         *EgressRules           `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	Held          bool                   `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	Quota         uint32                 `protobuf:"varint,4,opt,name=quota,proto3" json:"quota,omitempty"` // see v1.Quotas.requests
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EgressPolicy) Reset() {
+	*x = EgressPolicy{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EgressPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EgressPolicy) ProtoMessage() {}
+
+func (x *EgressPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EgressPolicy.ProtoReflect.Descriptor instead.
+func (*EgressPolicy) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *EgressPolicy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EgressPolicy) GetRules() *EgressRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *EgressPolicy) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *EgressPolicy) GetQuota() uint32 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
 var File_internal_statemachine_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x83\x10\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xab\x11\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2405,7 +2856,12 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18H \x01(\v2\x1d.meridian.v1.SetTenantRequestH\x00R\tsetTenant\x12G\n" +
 	"\rdelete_tenant\x18I \x01(\v2 .meridian.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12D\n" +
-	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudienceB\x06\n" +
+	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudience\x12?\n" +
+	"\n" +
+	"set_egress\x18\xb2\x05 \x01(\v2\x1d.meridian.v1.SetEgressRequestH\x00R\tsetEgress\x12=\n" +
+	"\n" +
+	"set_secret\x18\xb3\x05 \x01(\v2\x1b.meridian.request.SetSecretH\x00R\tsetSecret\x12&\n" +
+	"\rresume_egress\x18\xb4\x05 \x01(\bH\x00R\fresumeEgressB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_checked_versionB\b\n" +
 	"\x06_acked\"\x91\x02\n" +
@@ -2450,7 +2906,7 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb5\x05\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb7\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1b\n" +
 	"\x06tenant\x18F \x01(\tH\x01R\x06tenant\x88\x01\x01\x12\x1a\n" +
@@ -2466,7 +2922,9 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06survey\x18\n" +
 	" \x01(\v2\x1d.meridian.request.SurveyQueryH\x00R\x06survey\x12;\n" +
 	"\atenants\x18G \x01(\v2\x1f.meridian.v1.ListTenantsRequestH\x00R\atenants\x128\n" +
-	"\x06owners\x18\xa4\x03 \x01(\v2\x1d.meridian.request.OwnersQueryH\x00R\x06ownersB\x06\n" +
+	"\x06owners\x18\xa4\x03 \x01(\v2\x1d.meridian.request.OwnersQueryH\x00R\x06owners\x129\n" +
+	"\x06egress\x18\xb2\x05 \x01(\v2\x1e.meridian.v1.ListEgressRequestH\x00R\x06egress\x12E\n" +
+	"\regress_policy\x18\xb3\x05 \x01(\v2\x1d.meridian.request.EgressQueryH\x00R\fegressPolicyB\x06\n" +
 	"\x04kindB\t\n" +
 	"\a_tenant\"k\n" +
 	"\vRevocations\x12\x10\n" +
@@ -2556,7 +3014,32 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
 	"firstEpoch\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12#\n" +
-	"\rfirst_retired\x18\x04 \x01(\bR\ffirstRetiredB1Z/meridian/internal/statemachine/registry/requestb\x06proto3"
+	"\rfirst_retired\x18\x04 \x01(\bR\ffirstRetired\"\xb9\x01\n" +
+	"\vEgressRules\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x128\n" +
+	"\asecrets\x18\x03 \x03(\v2\x1e.meridian.request.SealedSecretR\asecrets\x12\x1e\n" +
+	"\vhosts_as_of\x18\x04 \x01(\x04R\thostsAsOf\x12\"\n" +
+	"\rsecrets_as_of\x18\x05 \x01(\x04R\vsecretsAsOf\"b\n" +
+	"\fSealedSecret\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"[\n" +
+	"\tSetSecret\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x126\n" +
+	"\x06secret\x18\x02 \x01(\v2\x1e.meridian.request.SealedSecretR\x06secret\"^\n" +
+	"\x0fEgressRulesList\x127\n" +
+	"\atenants\x18\x01 \x03(\v2\x1d.meridian.request.EgressRulesR\atenants\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\";\n" +
+	"\vEgressQuery\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05known\x18\x02 \x01(\x04R\x05known\"\x87\x01\n" +
+	"\fEgressPolicy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\x05rules\x18\x02 \x01(\v2\x1d.meridian.request.EgressRulesR\x05rules\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\x12\x14\n" +
+	"\x05quota\x18\x04 \x01(\rR\x05quotaB1Z/meridian/internal/statemachine/registry/requestb\x06proto3"
 
 var (
 	file_internal_statemachine_registry_request_request_proto_rawDescOnce sync.Once
@@ -2571,7 +3054,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -2595,100 +3078,116 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Response)(nil),                  // 19: meridian.request.Response
 	(*OwnersQuery)(nil),               // 20: meridian.request.OwnersQuery
 	(*Owners)(nil),                    // 21: meridian.request.Owners
-	nil,                               // 22: meridian.request.Survey.AckedEntry
-	nil,                               // 23: meridian.request.Survey.OwedEntry
-	(*v1.BackupRequest)(nil),          // 24: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 25: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 26: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 27: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 28: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 29: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 30: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 31: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 32: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 33: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 34: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 35: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 36: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 37: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 38: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 39: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 40: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 41: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 42: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 43: meridian.v1.SetAudienceRequest
-	(*v1.OrderRequest)(nil),           // 44: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 45: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 46: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 47: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 48: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 49: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 50: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 51: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 52: meridian.v1.ListTenantsRequest
-	(*v1.BackupStatus)(nil),           // 53: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 54: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 55: meridian.v1.Autopilot
+	(*EgressRules)(nil),               // 22: meridian.request.EgressRules
+	(*SealedSecret)(nil),              // 23: meridian.request.SealedSecret
+	(*SetSecret)(nil),                 // 24: meridian.request.SetSecret
+	(*EgressRulesList)(nil),           // 25: meridian.request.EgressRulesList
+	(*EgressQuery)(nil),               // 26: meridian.request.EgressQuery
+	(*EgressPolicy)(nil),              // 27: meridian.request.EgressPolicy
+	nil,                               // 28: meridian.request.Survey.AckedEntry
+	nil,                               // 29: meridian.request.Survey.OwedEntry
+	(*v1.BackupRequest)(nil),          // 30: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 31: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 32: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 33: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 34: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 35: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 36: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 37: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 38: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 39: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 40: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 41: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 42: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 43: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 44: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 45: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 46: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 47: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 48: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 49: meridian.v1.SetAudienceRequest
+	(*v1.SetEgressRequest)(nil),       // 50: meridian.v1.SetEgressRequest
+	(*v1.OrderRequest)(nil),           // 51: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 52: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 53: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 54: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 55: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 56: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 57: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 58: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 59: meridian.v1.ListTenantsRequest
+	(*v1.ListEgressRequest)(nil),      // 60: meridian.v1.ListEgressRequest
+	(*v1.BackupStatus)(nil),           // 61: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 62: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 63: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	8,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	24, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	25, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	26, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	27, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	28, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	30, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	31, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	32, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	33, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	34, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	29, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	30, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	31, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	32, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	33, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	34, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	35, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	36, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	37, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	38, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	39, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	35, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	36, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	37, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	38, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	39, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	40, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	41, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	42, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	43, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	44, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	45, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	10, // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	6,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	40, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	41, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	42, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	43, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	44, // 24: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	5,  // 25: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	3,  // 26: meridian.request.Order.slow:type_name -> meridian.request.Slowness
-	7,  // 27: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	45, // 28: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	46, // 29: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	46, // 30: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	46, // 31: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	47, // 32: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	48, // 33: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 34: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	49, // 35: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	50, // 36: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	51, // 37: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	13, // 38: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	52, // 39: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	20, // 40: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	53, // 41: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	54, // 42: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	55, // 43: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	22, // 44: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
-	23, // 45: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
-	4,  // 46: meridian.request.Survey.trials:type_name -> meridian.request.Trial
-	3,  // 47: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
-	17, // 48: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	16, // 49: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	15, // 50: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
-	18, // 51: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 52: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	46, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	47, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	48, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	49, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	50, // 24: meridian.request.Command.set_egress:type_name -> meridian.v1.SetEgressRequest
+	24, // 25: meridian.request.Command.set_secret:type_name -> meridian.request.SetSecret
+	51, // 26: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	5,  // 27: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	3,  // 28: meridian.request.Order.slow:type_name -> meridian.request.Slowness
+	7,  // 29: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	52, // 30: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	53, // 31: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	53, // 32: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	53, // 33: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	54, // 34: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	55, // 35: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 36: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	56, // 37: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	57, // 38: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	58, // 39: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	13, // 40: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	59, // 41: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	20, // 42: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	60, // 43: meridian.request.Query.egress:type_name -> meridian.v1.ListEgressRequest
+	26, // 44: meridian.request.Query.egress_policy:type_name -> meridian.request.EgressQuery
+	61, // 45: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	62, // 46: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	63, // 47: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	28, // 48: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
+	29, // 49: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
+	4,  // 50: meridian.request.Survey.trials:type_name -> meridian.request.Trial
+	3,  // 51: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
+	17, // 52: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	16, // 53: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	15, // 54: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	18, // 55: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 56: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	23, // 57: meridian.request.EgressRules.secrets:type_name -> meridian.request.SealedSecret
+	23, // 58: meridian.request.SetSecret.secret:type_name -> meridian.request.SealedSecret
+	22, // 59: meridian.request.EgressRulesList.tenants:type_name -> meridian.request.EgressRules
+	22, // 60: meridian.request.EgressPolicy.rules:type_name -> meridian.request.EgressRules
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -2723,6 +3222,9 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_SetTenant)(nil),
 		(*Command_DeleteTenant)(nil),
 		(*Command_SetAudience)(nil),
+		(*Command_SetEgress)(nil),
+		(*Command_SetSecret)(nil),
+		(*Command_ResumeEgress)(nil),
 	}
 	file_internal_statemachine_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_statemachine_registry_request_request_proto_msgTypes[7].OneofWrappers = []any{
@@ -2743,6 +3245,8 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Query_Survey)(nil),
 		(*Query_Tenants)(nil),
 		(*Query_Owners)(nil),
+		(*Query_Egress)(nil),
+		(*Query_EgressPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2750,7 +3254,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

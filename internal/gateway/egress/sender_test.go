@@ -1,0 +1,230 @@
+package egress
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outside"
+	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/sim/simworld"
+)
+
+// A rig is a Sender's router and client. Each tenant has one service, of its own name, on group 0. Hosts that begin with "hangs" do.
+type rig struct {
+	*simworld.Universe
+	sender   *Sender
+	instruct func(grid.GroupID, []byte)
+	hosts    []string
+	version  uint64
+	silent   bool // the registry is
+	asked    int
+	acks     bool
+	body     []byte // of each response
+
+	offers  uint64
+	sent    map[string]int // by tenant and host
+	reports map[uint64]outside.Report
+	posted  int // bytes
+}
+
+func newRig(hosts ...string) *rig {
+	r := &rig{Universe: simworld.New(1), hosts: hosts, version: 1, acks: true, sent: map[string]int{}, reports: map[uint64]outside.Report{}}
+	slices.Sort(r.hosts)
+	r.sender = New(Config{Router: r, Client: r, Sealer: Sealer("key")}, r.NewLife(r.Self(), new(simworld.Hardware)))
+	return r
+}
+
+func (r *rig) Self() grid.NodeID                           { return grid.NodeID{Group: grid.Gateways} }
+func (r *rig) OnInstructions(f func(grid.GroupID, []byte)) { r.instruct = f }
+
+func (r *rig) Post(_ grid.GroupID, head, rest []byte) {
+	var report outside.Report
+	if _, _, _, fields := grid.Header(slices.Concat(head, rest)); report.Decode(fields) != nil {
+		panic("a malformed report")
+	}
+	if r.posted += len(rest); report.News != outside.Working {
+		r.reports[report.Number] = report
+	}
+	if report.News.Final() && r.acks {
+		r.instruct(0, (&outside.Instruction{Verb: outside.Ack, Subject: report.Subject}).Append(nil))
+	}
+}
+
+func (r *rig) FindRows(addresses []string, _ bool, done func(map[string]*control.Row)) {
+	rows := map[string]*control.Row{}
+	for _, address := range addresses {
+		rows[address] = &control.Row{Service: 1, Address: address, Access: &control.Access{Tenant: address}}
+	}
+	done(rows)
+}
+
+func (r *rig) Ask(_ grid.GroupID, _ *control.Question, timeout time.Duration, done func(*control.Report, error)) {
+	if r.asked++; r.silent {
+		r.After(timeout, func() { done(nil, fmt.Errorf("no response")) })
+		return
+	}
+	policy := &request.EgressPolicy{Version: r.version, Rules: &request.EgressRules{Hosts: r.hosts}}
+	report := &control.Report{Registry: control.Append(nil, request.NewResponse(policy, nil))}
+	r.After(time.Millisecond, func() { done(report, nil) })
+}
+
+func (r *rig) Send(a *Attempt, done func(Result)) {
+	if r.sent[a.Tenant+" "+a.Host]++; strings.HasPrefix(a.Host, "hangs") {
+		r.After(a.Timeout, func() { done(Result{Sent: true, Failure: "no answer"}) })
+	} else {
+		r.After(time.Millisecond, func() { done(Result{Sent: true, Head: outside.NewResponseHead(200), Body: r.body}) })
+	}
+}
+
+// offer has group 0 offer some requests, and returns the number of the last.
+func (r *rig) offer(tenant, host string, n int) uint64 {
+	for range n {
+		r.offerAs(0, tenant, tenant, outside.Request{URL: "http://" + host})
+	}
+	return r.offers
+}
+
+func (r *rig) offerAs(from grid.GroupID, address, tenant string, q outside.Request) uint64 {
+	r.offers++
+	i := outside.Instruction{Verb: outside.Offer, Subject: outside.Subject{Number: r.offers, Offer: 1}, Service: 1, Address: address, Tenant: tenant, Head: q.Encode()}
+	copy(i.Key[:], fmt.Sprint(r.offers))
+	r.instruct(from, i.Append(nil))
+	return r.offers
+}
+
+func (r *rig) pass(d time.Duration) {
+	for until := r.Now() + d; r.Step(until); {
+	}
+}
+
+func (r *rig) expect(t *testing.T, number uint64, news outside.News, words string) {
+	t.Helper()
+	if got := r.reports[number]; got.News != news || !strings.Contains(string(got.Outcome), words) {
+		t.Errorf("request %d has the news %d %.200q, and not %d %q", number, got.News, got.Outcome, news, words)
+	}
+}
+
+func TestHostsThatHangHoldUpNoOtherHostOrTenant(t *testing.T) {
+	r := newRig("hangs:80", "hangs-too:80", "fine:80")
+	for i := range 8 {
+		r.offer(fmt.Sprint("greedy", i), "hangs:80", 10_000)
+		r.offer(fmt.Sprint("greedy", i), "hangs-too:80", 1000)
+		r.pass(10 * time.Millisecond)
+	}
+	own, other := r.offer("greedy0", "fine:80", 1), r.offer("modest", "fine:80", 8)
+	r.pass(200 * time.Millisecond)
+	r.expect(t, own, outside.Answered, "")
+	r.expect(t, other, outside.Answered, "")
+	l := limits.Default().Sender
+	if stats := r.sender.Stats(); stats.Flying > int64(l.Flights.Get()) || stats.Open*int64(l.RequestBytes.Get()) > int64(l.QueuedBytes.Get()) || r.sent["greedy0 hangs:80"] > 256 {
+		t.Errorf("it has sent %d for the first host, and holds %+v", r.sent["greedy0 hangs:80"], stats)
+	}
+	r.pass(outside.DefaultTimeout + l.RulesIdle.Get() + time.Second)
+	r.expect(t, 1, outside.Unknown, "no answer")
+	r.expect(t, 1000, outside.Unsent, "has waited 30s for its turn")
+	r.expect(t, 10_000, outside.Declined, "")
+	if s := r.sender; len(s.jobs)+len(s.ordered)+len(s.active)+len(s.starved)+s.flights+s.bytes > 0 || s.ticking {
+		t.Errorf("at rest it still has %d jobs, %d flights and %d bytes", len(s.jobs), s.flights, s.bytes)
+	}
+}
+
+func TestResponsesThatAreNotTakenHoldUpOnlyTheirTenant(t *testing.T) {
+	r := newRig("fine:80")
+	r.acks, r.body = false, make([]byte, 1<<18)
+	r.offer("greedy", "fine:80", 1000)
+	r.pass(100 * time.Millisecond)
+	if r.sent["greedy fine:80"] > 256+128 || r.posted > 3<<20 {
+		t.Errorf("it has sent %d requests, and posted %d bytes", r.sent["greedy fine:80"], r.posted)
+	}
+	other := r.offer("modest", "fine:80", 1)
+	r.pass(100 * time.Millisecond)
+	r.expect(t, other, outside.Answered, "")
+	r.acks = true
+	r.pass(2 * time.Second)
+	r.expect(t, 1000, outside.Answered, "")
+}
+
+func TestAGroupIsBelievedOnlyAboutItsOwnServices(t *testing.T) {
+	r, q := newRig("fine:80"), outside.Request{URL: "http://fine"}
+	honest, ofAnotherGroup, ofAnotherTenant := r.offerAs(0, "acme", "acme", q), r.offerAs(1, "acme", "acme", q), r.offerAs(0, "zeta", "acme", q)
+	r.pass(time.Second)
+	r.expect(t, honest, outside.Answered, "")
+	r.expect(t, ofAnotherGroup, outside.Declined, "")
+	r.expect(t, ofAnotherTenant, outside.Declined, "")
+}
+
+func TestRulesAreNewEnoughAndOutlastTheRegistry(t *testing.T) {
+	r := newRig()
+	if r.pass(time.Minute); r.asked > 0 {
+		t.Error("it has asked the registry, and has no request")
+	}
+	before := r.offer("acme", "fine:80", 1)
+	r.pass(10 * time.Millisecond)
+	r.hosts, r.version = []string{"fine:80"}, 2
+	after := r.offer("acme", "fine:80", 1)
+	r.pass(10 * time.Millisecond)
+	r.expect(t, before, outside.Unsent, "not allowed")
+	r.expect(t, after, outside.Answered, "")
+
+	r.pass(time.Hour)
+	r.silent = true
+	known, unknown := r.offer("acme", "fine:80", 1), r.offer("zeta", "fine:80", 1)
+	r.pass(time.Minute)
+	r.expect(t, known, outside.Answered, "")
+	r.expect(t, unknown, outside.Unsent, "for the registry's rules")
+
+	r.silent, r.hosts, r.version = false, nil, 3
+	r.pass(2 * time.Second)
+	denied := r.offer("acme", "fine:80", 1)
+	r.pass(10 * time.Millisecond)
+	r.expect(t, denied, outside.Unsent, "not allowed")
+}
+
+func TestAMalformedRequestIsRefusedWithItsReason(t *testing.T) {
+	r, header := newRig("fine:80", "fine:443"), func(name, value string) []outside.Header { return []outside.Header{{Name: name, Value: value}} }
+	for words, q := range map[string]outside.Request{
+		"not a URL":                   {URL: "fine/path"},
+		"no user":                     {URL: "http://fine:80@other/"},
+		"to other:80 are not allowed": {URL: "http://other#@fine/"},
+		"to fine:81 are not allowed":  {URL: "http://FINE.:081/"},
+		"not HOST:PORT":               {URL: "http://fïne/"},
+		"link-local":                  {URL: "http://[fe80::1]/"},
+		`the method "CONNECT"`:        {URL: "http://fine/", Method: "CONNECT"},
+		`the method "GET /x"`:         {URL: "http://fine/", Method: "GET /x"},
+		`the header "host"`:           {URL: "http://fine/", Headers: header("host", "other")},
+		"control character":           {URL: "http://fine/", Headers: header("A", "b\r\nHost: other")},
+		"from 0 to 5m0s":              {URL: "http://fine/", Timeout: time.Hour},
+	} {
+		number := r.offerAs(0, "acme", "acme", q)
+		r.pass(10 * time.Millisecond)
+		r.expect(t, number, outside.Unsent, words)
+	}
+	if len(r.sent) > 0 {
+		t.Errorf("it has sent %v", r.sent)
+	}
+}
+
+func TestASecretOpensOnlyAsItWasSealedAndNeedsTLS(t *testing.T) {
+	sealer := Sealer("key")
+	sealed, err := sealer.Seal("acme", "name", "open sesame", []string{"fine:443"})
+	if err != nil || sealer.Open("acme", sealed) != "open sesame" || strings.Contains(sealed.String(), "sesame") {
+		t.Fatal(sealed, err)
+	}
+	rules := newRules(&request.EgressPolicy{Rules: &request.EgressRules{Tenant: "acme", Hosts: sealed.Hosts, Secrets: []*request.SealedSecret{sealed}}}, sealer)
+	for url, sent := range map[string]bool{"https://fine": true, "http://fine:443": false} {
+		a, _ := parse(&outside.Instruction{Head: (&outside.Request{URL: url, Headers: []outside.Header{{Name: "A", Value: "name", Secret: true}}}).Encode()})
+		if ruling := rules.judge(&a); (ruling.refusal == nil) != sent {
+			t.Errorf("%s: %+v", url, ruling)
+		}
+	}
+	ofOthers := sealer.Open("zeta", sealed) + Sealer("other").Open("acme", sealed)
+	if sealed.Hosts = []string{"other:443"}; ofOthers+sealer.Open("acme", sealed) != "" {
+		t.Error("it opens for another tenant, key or host")
+	}
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meridian/internal/gateway/egress"
+	"meridian/internal/protocol/outside"
+)
+
+const (
+	// drainTimeout is how long a gateway that stops waits for its requests to the outside. One that is AtMostOnce is otherwise Lost.
+	drainTimeout = 2 * time.Second
+	drainPoll    = 5 * time.Millisecond
+)
+
+func drain(s *egress.Sender) {
+	s.Drain()
+	for began := time.Now(); s.Stats().Open > 0 && time.Since(began) < drainTimeout; {
+		time.Sleep(drainPoll)
+	}
+}
+
+var (
+	egressEnds = prometheus.NewDesc("meridian_gateway_egress_requests_total",
+		"Requests to the outside that this gateway has done with, by how. A declined one waits in its group.", []string{"end"}, nil)
+	egressAttempts = prometheus.NewDesc("meridian_gateway_egress_attempts_total", "Attempts at requests to the outside, retries included.", nil, nil)
+	egressOpen     = prometheus.NewDesc("meridian_gateway_egress_open", "Requests to the outside that this gateway holds.", nil, nil)
+	egressFlying   = prometheus.NewDesc("meridian_gateway_egress_in_flight", "Those of them that are being sent.", nil, nil)
+
+	endNames = map[outside.News]string{
+		outside.Answered: "replied", outside.Unread: "no_reply", outside.Unsent: "rejected", outside.Unknown: "lost", outside.Declined: "declined",
+	}
+)
+
+type egressMetrics struct{ sender *egress.Sender }
+
+func (m egressMetrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+
+func (m egressMetrics) Collect(out chan<- prometheus.Metric) {
+	stats := m.sender.Stats()
+	for news, name := range endNames {
+		out <- prometheus.MustNewConstMetric(egressEnds, prometheus.CounterValue, float64(stats.Told[news]), name)
+	}
+	out <- prometheus.MustNewConstMetric(egressAttempts, prometheus.CounterValue, float64(stats.Attempts))
+	out <- prometheus.MustNewConstMetric(egressOpen, prometheus.GaugeValue, float64(stats.Open))
+	out <- prometheus.MustNewConstMetric(egressFlying, prometheus.GaugeValue, float64(stats.Flying))
+}
