@@ -23,6 +23,7 @@ func (s *service) weight() int64 { return s.sum.Bytes + pairBytes*s.sum.Keys }
 // goesInLog reports whether the move would go through the logs if its mirror started now. Only a copy can keep to a rate, so
 // a move that has one does so only if it is no more than a batch.
 func (e *sourceEnd) goesInLog(d *departure) bool {
+	d.service.save() // until then its sum depends on when this replica last did
 	keepsToRate := d.throttled && e.limits.BatchBytes.Exceeded(int(d.service.sum.Bytes))
 	return !d.offer.InRounds && !keepsToRate && !e.limits.SmallBytes.Exceeded(d.service.weight())
 }

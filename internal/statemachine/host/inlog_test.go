@@ -103,3 +103,25 @@ func TestAnEntryWithASealRunsNoHandlersUnlessOneHasJustBeenSpared(t *testing.T) 
 	sealAndCall(2)
 	g.expect(g.ran, "[a:1 a:2]")
 }
+
+// A replica that had just written a checkpoint let a service wait for room on the stream, while the others started its mirror.
+func TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint(t *testing.T) {
+	goesInLog := func(smallBytes int64, checkpoint bool) (goes bool, weight int64) {
+		g, moves := newBench(t), defaults.Move
+		moves.SmallBytes.Set(smallBytes)
+		g.host.sourceEnd.limits = &moves
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
+		if g.client(1, g.now, "set"); checkpoint {
+			g.host.Save()
+		}
+		return g.host.goesInLog(g.host.departures[1]), g.host.rows[a].service.weight()
+	}
+	_, weight := goesInLog(1, true)
+	for _, smallBytes := range []int64{weight - 1, weight} {
+		for _, checkpoint := range []bool{false, true} {
+			if goes, _ := goesInLog(smallBytes, checkpoint); goes != (smallBytes == weight) {
+				t.Errorf("with a weight of %d, a limit of %d, and a checkpoint: %v, it goes through the log: %v", weight, smallBytes, checkpoint, goes)
+			}
+		}
+	}
+}

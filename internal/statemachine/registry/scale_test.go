@@ -170,7 +170,7 @@ func TestAHeldCopyGoesOnThoughTheRegistryCannotReachItsSource(t *testing.T) {
 		ended := func() bool { return h.listMoves(&apiv1.ListMovesRequest{Ids: []uint64{1}}).Moves[0].Phase.Ended() }
 		for order := uint64(2); order < 10 && !ended(); order++ {
 			hot := shape(1, func(uint32) (uint32, uint32) { return 3, 1 })
-			hot.Sizes[0].Load, hot.Sizes[0].Urgent = 0.3, true
+			hot.Sizes[0].Load, hot.Sizes[0].Urgent, hot.Sizes[0].Bytes = 0.3, true, 64<<20
 			if must(0, h.do(orderOf(hot), nil))(t); !held() {
 				t.Fatal("the large copy was not held for the hot move")
 			}

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/testservice"
+	"meridian/internal/testing/slow"
 )
 
 // crowdOn deploys services of about this size on group 0, and returns an order that sends them to group 1.
@@ -87,6 +88,7 @@ func TestAWaveOfCopiesOutlivesAFaultAtEachStep(t *testing.T) {
 // Each flush of the source's log takes 30 ms, and so does each step of its work beside the log, such as a page or a checkpoint.
 func TestASourceWithSlowDisksAbortsNoMoveAndNoStaging(t *testing.T) {
 	t.Parallel()
+	count := slow.Size(40, 500)
 	for _, way := range []string{"through the log", "as copies", "staged"} {
 		t.Run(way, func(t *testing.T) {
 			shape := calm(2, 3)
@@ -94,7 +96,7 @@ func TestASourceWithSlowDisksAbortsNoMoveAndNoStaging(t *testing.T) {
 				shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1) }
 			}
 			scenario(t, shape, func(s *simulation) {
-				services, order := s.crowdOn(slowSourceServices, 8<<10)
+				services, order := s.crowdOn(count, 8<<10)
 				for _, m := range s.groups[0].members {
 					m.hardware.Floor[world.Sync], m.hardware.Floor[world.Background] = 30*time.Millisecond, 30*time.Millisecond
 				}
@@ -110,14 +112,10 @@ func TestASourceWithSlowDisksAbortsNoMoveAndNoStaging(t *testing.T) {
 					}
 					order = &apiv1.OrderRequest{Moves: order.Moves}
 				}
-				began := s.Now()
 				for _, m := range s.give(order).Moves {
 					s.expectDone(m.Id)
 				}
-				t.Log(began, s.Now()-began)
 			})
 		})
 	}
 }
-
-const slowSourceServices = 500

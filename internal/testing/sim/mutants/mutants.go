@@ -137,6 +137,21 @@ var mutants = []mutant{
 		"	s.applySummed(m.Pairs)\n",
 		"	s.applySummed(m.Pairs)\n	s.sum = before.Plus(deltaOf(m))\n",
 	}}},
+	{"weigh-a-service-before-saving-it", []edit{{
+		"internal/statemachine/host/inlog.go",
+		"	d.service.save() //",
+		"	//",
+	}}},
+	{"freeze-without-the-registrys-answer", []edit{{
+		"internal/replica/freezes.go",
+		" && l.streamSender.heardSince(grid.Registry, f.askAt)",
+		" && (l.streamSender.heardSince(grid.Registry, f.askAt) || true)",
+	}}},
+	{"let-the-last-batch-speak-for-its-entry", []edit{{
+		"internal/statemachine/host/departure.go",
+		"		through--\n",
+		"",
+	}}},
 	{"load-an-arrival-in-the-log-without-its-records", []edit{{
 		"internal/statemachine/host/copy.go",
 		"		a.copy.state = copyVerified\n		a.service.loadRecords()\n",

@@ -14,6 +14,9 @@ const simPackage = "./internal/testing/sim"
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
 	"believe-the-sum-of-a-batch-in-the-log":  {"./internal/statemachine/host", "TestPairsThatDoNotAddUpEndAMoveThroughTheLog"},
+	"weigh-a-service-before-saving-it":       {"./internal/statemachine/host", "TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint"},
+	"freeze-without-the-registrys-answer":    {simPackage, "TestAServiceIsNotFrozenJustAfterTheRegistryWentDown"},
+	"let-the-last-batch-speak-for-its-entry": {"./internal/statemachine/host", "TestNoBatchReachesTheIndexOfItsSeal"},
 	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
 	"scan-beyond-an-instance":                {"./internal/statemachine/host", "TestAScanEndsWithItsInstance"},
 	"answer-another-instances-ticket":        {simPackage, "TestClassSeeds"},
