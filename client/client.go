@@ -80,6 +80,7 @@ type Client struct {
 	epoch    time.Time // the links' clocks count from here
 
 	inFlight, inFlightBytes atomic.Int64
+	queries                 atomic.Uint64 // so far
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

@@ -40,6 +40,7 @@ type connection struct {
 	in                     *bufio.Reader
 	takesEras, takesDoubts bool          // an older gateway does not
 	givesEras              bool          // likewise: it answers questions for them
+	takesQueries           bool          // likewise
 	unready                bool          // it failed /readyz as the connection was made
 	rate                   int           // the token's, if it has one and the gateway says so
 	roundTrip              time.Duration // the quickest of its handshake and its pings, which pass through any proxy
@@ -95,6 +96,7 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
 		conn.takesEras = response.Header.Get(pipeline.ErasHeader) != ""
 		conn.givesEras = response.Header.Get(pipeline.EraQuestionsHeader) != ""
+		conn.takesQueries = response.Header.Get(pipeline.QueriesHeader) != ""
 		conn.takesDoubts = response.Header.Get(pipeline.DoubtsHeader) != ""
 		if rate, err := strconv.ParseUint(response.Header.Get(pipeline.RateHeader), 10, 24); err == nil { // a higher one holds no call for long
 			conn.rate = int(rate)

@@ -58,6 +58,7 @@ type link struct {
 	acks       map[uint64]*ack        // likewise
 	questions  map[uint64]*flow       // likewise
 	left       map[string]int         // by address: what idle flows have lately left unacknowledged
+	queries    queries
 	tag        uint64
 	batch      pipeline.Batch
 	pacer      pacer
@@ -135,11 +136,7 @@ func (l *link) add(key flowKey, c *call) {
 		l.fail(c, &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: errClosed.Error()})
 		return
 	}
-	if !l.started {
-		l.started = true
-		l.client.running.Go(l.run)
-		l.client.running.Go(l.tend)
-	}
+	l.start()
 	f := l.flows[key]
 	if f == nil || l.setAside(f) {
 		f = newFlow(key, l.eras.of(key.target))
@@ -151,6 +148,14 @@ func (l *link) add(key flowKey, c *call) {
 	}
 	f.push(c)
 	l.advance(f)
+}
+
+func (l *link) start() {
+	if !l.started {
+		l.started = true
+		l.client.running.Go(l.run)
+		l.client.running.Go(l.tend)
+	}
 }
 
 func (l *link) cancel(c *call, cause error) {
@@ -183,6 +188,7 @@ func (l *link) enqueue(c *pipeline.Call) {
 
 // failAll ends every caller's wait for a reason that is no fault of any one call.
 func (l *link) failAll(reason *Error) {
+	l.endQueries(func(*query) *Error { return new(*reason) })
 	for _, f := range l.busy {
 		for c := f.first; c != nil; c = c.next {
 			if err := *reason; c.mayRun() {
@@ -234,7 +240,8 @@ func (l *link) tend() {
 			l.dropIdleFlows()
 		}
 		l.retry()
-		if len(l.retrying)+len(l.attempts)+len(l.questions) > 0 {
+		l.resendQueries()
+		if len(l.retrying)+len(l.attempts)+len(l.questions)+len(l.queries.unsent) > 0 {
 			timer.Reset(retryEvery)
 		} else {
 			timer.Reset(sweepEvery)
@@ -244,6 +251,7 @@ func (l *link) tend() {
 }
 
 func (l *link) sweepAll() {
+	l.endQueries(l.overdue)
 	l.sizeWindow()
 	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
 		l.sweep(f)
@@ -337,6 +345,7 @@ func (l *link) disconnected(err error) {
 	}
 	clear(l.attempts)
 	l.forgetQuestions()
+	l.unsendQueries()
 	l.pacer.reset()
 	if refusal, ok := errors.AsType[*Error](err); ok && !refusal.Retryable {
 		l.failAll(refusal)
@@ -360,6 +369,7 @@ func (l *link) connected(conn *connection) {
 	for _, f := range l.busy {
 		l.resend(f)
 	}
+	l.resendQueries()
 	l.sizeWindow()
 }
 
@@ -438,6 +448,8 @@ func (l *link) takeFrame(frame []byte) error {
 			l.settle(c, &o)
 		} else if asker != nil {
 			l.settleQuestion(asker, &o)
+		} else if q := l.queries.sent[o.Tag]; q != nil {
+			l.settleQuery(q, &o)
 		}
 	}
 	if gaveUp && l.now-l.fruitful >= barrenLimit { // also with one address, which may be a load balancer's

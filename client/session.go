@@ -43,7 +43,7 @@ func (s *Session) Call(ctx context.Context, address, method string, body []byte)
 // rejected when its turn comes. One that has begun is not cut short, so the outcome may come after the deadline.
 func (s *Session) CallBy(ctx context.Context, deadline time.Time, address, method string, body []byte) (Reply, error) {
 	if err := ctx.Err(); err != nil {
-		return Reply{}, &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: err.Error(), Retryable: true, cause: err}
+		return Reply{}, interrupted(err)
 	}
 	ended := make(chan ending, 1)
 	l, c := s.start(deadline, address, method, body, func(reply Reply, err error) { ended <- ending{reply: reply, err: err} })
@@ -78,9 +78,7 @@ func (s *Session) start(deadline time.Time, address, method string, body []byte,
 	}
 	client := s.client
 	if !client.reserve(len(method) + len(body)) {
-		err := newError(outcome.Busy, "this client has reached its MaxInFlight or MaxInFlightBytes: try again when a call has ended")
-		err.RetryAfter = shortestPause
-		done(Reply{}, err)
+		done(Reply{}, tooManyInFlight())
 		return nil, nil
 	}
 	payload := append(append(make([]byte, 0, len(method)+len(body)), method...), body...)
@@ -89,6 +87,12 @@ func (s *Session) start(deadline time.Time, address, method string, body []byte,
 	l := client.links[maphash.String(s.seed, address)%uint64(len(client.links))]
 	l.add(flowKey{s, address}, c)
 	return l, c
+}
+
+func tooManyInFlight() *Error {
+	err := newError(outcome.Busy, "this client has reached its MaxInFlight or MaxInFlightBytes: try again when a call has ended")
+	err.RetryAfter = shortestPause
+	return err
 }
 
 // wireDeadline rounds up, so that no call is rejected before its deadline. The milliseconds of a far time would overflow.

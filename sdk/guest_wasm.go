@@ -11,6 +11,7 @@ var (
 	timers     index[func(*Context, []byte) error]
 	timeouts   index[func(*Context, Ticket, []byte) ([]byte, error)]
 	migrations index[func(*Context) error]
+	queries    index[func(*Context, []byte) ([]byte, error)]
 	current    Context
 
 	// space holds the message and, after it, the handler's values and buffers.
@@ -35,6 +36,7 @@ func Serve(s Service) {
 	timers.fill(s.Timers)
 	timeouts.fill(s.Timeouts)
 	migrations.fill(s.Migrations)
+	queries.fill(s.Queries)
 }
 
 // header is the start of a message.
@@ -62,6 +64,7 @@ const (
 	kindTimer
 	kindTimeout
 	kindMigration
+	kindQuery
 )
 
 //lint:ignore U1000 the host calls it
@@ -71,6 +74,10 @@ func inbox() uint64 {
 	current.message = (*header)(unsafe.Pointer(&space.words))
 	return pack(unsafe.Pointer(&space.words), spaceSize)
 }
+
+//lint:ignore U1000 the host looks for it
+//go:wasmexport meridian1_queries
+func knowsQueries() {}
 
 //lint:ignore U1000 the host calls it
 //go:wasmexport meridian1_handle
@@ -103,8 +110,7 @@ func handle(size uint32) uint64 {
 			return 0
 		}
 	}
-	handleOthers(h.kind, key, method, context, body)
-	return 0
+	return handleOthers(h.kind, key, method, context, body)
 }
 
 //go:noinline
@@ -115,25 +121,36 @@ func fetchMessage(size uint32) *header {
 }
 
 // handleOthers is apart so that the usual messages run a small function.
-func handleOthers(kind uint16, key uint64, method string, context, body []byte) {
+func handleOthers(kind uint16, key uint64, method string, context, body []byte) uint64 {
 	switch kind {
 	case kindCall:
 		hostReject("unknown method " + method)
-		return
+		return 0
+	case kindQuery:
+		handler := queries.find(key, method)
+		if handler == nil {
+			hostReject("unknown query " + method)
+			return 0
+		}
+		reply, err := handler(&current, body)
+		if err != nil {
+			reject(err)
+		}
+		return pack(data(reply), uint32(len(reply)))
 	case kindTimer:
 		if handler := timers.find(key, method); handler != nil {
 			conclude(handler(&current, body))
-			return
+			return 0
 		}
 	case kindTimeout:
 		if handler := timeouts.find(key, method); handler != nil {
 			conclude(timeOut(handler, *(*Ticket)(data(context)), body))
-			return
+			return 0
 		}
 	case kindMigration:
 		if handler := migrations.find(key, method); handler != nil {
 			conclude(handler(&current))
-			return
+			return 0
 		}
 	}
 	panic("unknown method " + method) // a reject would end the timer or the outcome, and an upgrade may bring its handler

@@ -24,11 +24,17 @@ type Service struct {
 	Timers     Timers
 	Timeouts   Timeouts
 	Migrations Migrations
+	Queries    Queries
 }
 
 // Calls are a service's methods. A method returns its reply, which is ignored if
 // it has used Defer, or an error, whose text the caller gets in a reject.
 type Calls map[string]func(c *Context, body []byte) (reply []byte, err error)
+
+// Queries are methods that only read. One replica runs a query, with no entry in the log, and it sees every call that was
+// confirmed before it. It is rejected if it writes, calls, defers or sets a timer. Only clients make queries: to let
+// services read too, list the same function in Calls.
+type Queries map[string]func(c *Context, body []byte) (reply []byte, err error)
 
 // Outcomes handle the outcomes of the service's own calls. An outcome is
 // delivered until its handler has succeeded or returned an error of its own.

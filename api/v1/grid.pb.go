@@ -24,9 +24,10 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\x95\x1c\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xd5\x1c\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
+	"\x05Query\x12\x19.meridian.v1.QueryRequest\x1a\x1a.meridian.v1.QueryResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
 	"\x06Deploy\x12\x1a.meridian.v1.DeployRequest\x1a\x1b.meridian.v1.DeployResponse\x12D\n" +
 	"\aUpgrade\x12\x1b.meridian.v1.UpgradeRequest\x1a\x1c.meridian.v1.UpgradeResponse\x12A\n" +
@@ -84,202 +85,206 @@ const file_api_v1_grid_proto_rawDesc = "" +
 
 var file_api_v1_grid_proto_goTypes = []any{
 	(*CallRequest)(nil),             // 0: meridian.v1.CallRequest
-	(*WhereRequest)(nil),            // 1: meridian.v1.WhereRequest
-	(*DeployRequest)(nil),           // 2: meridian.v1.DeployRequest
-	(*UpgradeRequest)(nil),          // 3: meridian.v1.UpgradeRequest
-	(*DeleteRequest)(nil),           // 4: meridian.v1.DeleteRequest
-	(*ListServicesRequest)(nil),     // 5: meridian.v1.ListServicesRequest
-	(*LogsRequest)(nil),             // 6: meridian.v1.LogsRequest
-	(*InspectRequest)(nil),          // 7: meridian.v1.InspectRequest
-	(*AbandonRequest)(nil),          // 8: meridian.v1.AbandonRequest
-	(*ExportRequest)(nil),           // 9: meridian.v1.ExportRequest
-	(*ImportRequest)(nil),           // 10: meridian.v1.ImportRequest
-	(*OrderRequest)(nil),            // 11: meridian.v1.OrderRequest
-	(*MoveBackRequest)(nil),         // 12: meridian.v1.MoveBackRequest
-	(*ListMovesRequest)(nil),        // 13: meridian.v1.ListMovesRequest
-	(*WaitsRequest)(nil),            // 14: meridian.v1.WaitsRequest
-	(*SlowCallsRequest)(nil),        // 15: meridian.v1.SlowCallsRequest
-	(*ExplainRequest)(nil),          // 16: meridian.v1.ExplainRequest
-	(*CancelRequest)(nil),           // 17: meridian.v1.CancelRequest
-	(*SteerRequest)(nil),            // 18: meridian.v1.SteerRequest
-	(*PlanRequest)(nil),             // 19: meridian.v1.PlanRequest
-	(*PinRequest)(nil),              // 20: meridian.v1.PinRequest
-	(*GetAutopilotRequest)(nil),     // 21: meridian.v1.GetAutopilotRequest
-	(*SetAutopilotRequest)(nil),     // 22: meridian.v1.SetAutopilotRequest
-	(*StatusRequest)(nil),           // 23: meridian.v1.StatusRequest
-	(*TopRequest)(nil),              // 24: meridian.v1.TopRequest
-	(*DirectoryRequest)(nil),        // 25: meridian.v1.DirectoryRequest
-	(*AddGroupRequest)(nil),         // 26: meridian.v1.AddGroupRequest
-	(*SetModuleBudgetRequest)(nil),  // 27: meridian.v1.SetModuleBudgetRequest
-	(*DrainRequest)(nil),            // 28: meridian.v1.DrainRequest
-	(*RetireGroupRequest)(nil),      // 29: meridian.v1.RetireGroupRequest
-	(*SetReplicaRequest)(nil),       // 30: meridian.v1.SetReplicaRequest
-	(*TrustDisksRequest)(nil),       // 31: meridian.v1.TrustDisksRequest
-	(*RolloutRequest)(nil),          // 32: meridian.v1.RolloutRequest
-	(*BackupRequest)(nil),           // 33: meridian.v1.BackupRequest
-	(*SnapshotRequest)(nil),         // 34: meridian.v1.SnapshotRequest
-	(*CreateTenantRequest)(nil),     // 35: meridian.v1.CreateTenantRequest
-	(*SetTenantRequest)(nil),        // 36: meridian.v1.SetTenantRequest
-	(*DeleteTenantRequest)(nil),     // 37: meridian.v1.DeleteTenantRequest
-	(*ListTenantsRequest)(nil),      // 38: meridian.v1.ListTenantsRequest
-	(*SetAudienceRequest)(nil),      // 39: meridian.v1.SetAudienceRequest
-	(*UsageRequest)(nil),            // 40: meridian.v1.UsageRequest
-	(*SetEgressRequest)(nil),        // 41: meridian.v1.SetEgressRequest
-	(*SetSecretRequest)(nil),        // 42: meridian.v1.SetSecretRequest
-	(*DeleteSecretRequest)(nil),     // 43: meridian.v1.DeleteSecretRequest
-	(*ListEgressRequest)(nil),       // 44: meridian.v1.ListEgressRequest
-	(*ResumeEgressRequest)(nil),     // 45: meridian.v1.ResumeEgressRequest
-	(*IssueTokenRequest)(nil),       // 46: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),      // 47: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),       // 48: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),            // 49: meridian.v1.AuditRequest
-	(*CallResponse)(nil),            // 50: meridian.v1.CallResponse
-	(*WhereResponse)(nil),           // 51: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),          // 52: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),         // 53: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),          // 54: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil),    // 55: meridian.v1.ListServicesResponse
-	(*LogsResponse)(nil),            // 56: meridian.v1.LogsResponse
-	(*InspectResponse)(nil),         // 57: meridian.v1.InspectResponse
-	(*AbandonResponse)(nil),         // 58: meridian.v1.AbandonResponse
-	(*ExportResponse)(nil),          // 59: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),          // 60: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),           // 61: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),       // 62: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),           // 63: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),       // 64: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),             // 65: meridian.v1.Explanation
-	(*CancelResponse)(nil),          // 66: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),           // 67: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),            // 68: meridian.v1.PlanResponse
-	(*PinResponse)(nil),             // 69: meridian.v1.PinResponse
-	(*Autopilot)(nil),               // 70: meridian.v1.Autopilot
-	(*StatusResponse)(nil),          // 71: meridian.v1.StatusResponse
-	(*TopResponse)(nil),             // 72: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),       // 73: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),        // 74: meridian.v1.AddGroupResponse
-	(*SetModuleBudgetResponse)(nil), // 75: meridian.v1.SetModuleBudgetResponse
-	(*DrainResponse)(nil),           // 76: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),     // 77: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),      // 78: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),      // 79: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),         // 80: meridian.v1.RolloutResponse
-	(*BackupResponse)(nil),          // 81: meridian.v1.BackupResponse
-	(*SnapshotResponse)(nil),        // 82: meridian.v1.SnapshotResponse
-	(*Tenant)(nil),                  // 83: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil),    // 84: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),     // 85: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),     // 86: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),           // 87: meridian.v1.UsageResponse
-	(*ListEgressResponse)(nil),      // 88: meridian.v1.ListEgressResponse
-	(*IssueTokenResponse)(nil),      // 89: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),     // 90: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),      // 91: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),           // 92: meridian.v1.AuditResponse
+	(*QueryRequest)(nil),            // 1: meridian.v1.QueryRequest
+	(*WhereRequest)(nil),            // 2: meridian.v1.WhereRequest
+	(*DeployRequest)(nil),           // 3: meridian.v1.DeployRequest
+	(*UpgradeRequest)(nil),          // 4: meridian.v1.UpgradeRequest
+	(*DeleteRequest)(nil),           // 5: meridian.v1.DeleteRequest
+	(*ListServicesRequest)(nil),     // 6: meridian.v1.ListServicesRequest
+	(*LogsRequest)(nil),             // 7: meridian.v1.LogsRequest
+	(*InspectRequest)(nil),          // 8: meridian.v1.InspectRequest
+	(*AbandonRequest)(nil),          // 9: meridian.v1.AbandonRequest
+	(*ExportRequest)(nil),           // 10: meridian.v1.ExportRequest
+	(*ImportRequest)(nil),           // 11: meridian.v1.ImportRequest
+	(*OrderRequest)(nil),            // 12: meridian.v1.OrderRequest
+	(*MoveBackRequest)(nil),         // 13: meridian.v1.MoveBackRequest
+	(*ListMovesRequest)(nil),        // 14: meridian.v1.ListMovesRequest
+	(*WaitsRequest)(nil),            // 15: meridian.v1.WaitsRequest
+	(*SlowCallsRequest)(nil),        // 16: meridian.v1.SlowCallsRequest
+	(*ExplainRequest)(nil),          // 17: meridian.v1.ExplainRequest
+	(*CancelRequest)(nil),           // 18: meridian.v1.CancelRequest
+	(*SteerRequest)(nil),            // 19: meridian.v1.SteerRequest
+	(*PlanRequest)(nil),             // 20: meridian.v1.PlanRequest
+	(*PinRequest)(nil),              // 21: meridian.v1.PinRequest
+	(*GetAutopilotRequest)(nil),     // 22: meridian.v1.GetAutopilotRequest
+	(*SetAutopilotRequest)(nil),     // 23: meridian.v1.SetAutopilotRequest
+	(*StatusRequest)(nil),           // 24: meridian.v1.StatusRequest
+	(*TopRequest)(nil),              // 25: meridian.v1.TopRequest
+	(*DirectoryRequest)(nil),        // 26: meridian.v1.DirectoryRequest
+	(*AddGroupRequest)(nil),         // 27: meridian.v1.AddGroupRequest
+	(*SetModuleBudgetRequest)(nil),  // 28: meridian.v1.SetModuleBudgetRequest
+	(*DrainRequest)(nil),            // 29: meridian.v1.DrainRequest
+	(*RetireGroupRequest)(nil),      // 30: meridian.v1.RetireGroupRequest
+	(*SetReplicaRequest)(nil),       // 31: meridian.v1.SetReplicaRequest
+	(*TrustDisksRequest)(nil),       // 32: meridian.v1.TrustDisksRequest
+	(*RolloutRequest)(nil),          // 33: meridian.v1.RolloutRequest
+	(*BackupRequest)(nil),           // 34: meridian.v1.BackupRequest
+	(*SnapshotRequest)(nil),         // 35: meridian.v1.SnapshotRequest
+	(*CreateTenantRequest)(nil),     // 36: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),        // 37: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),     // 38: meridian.v1.DeleteTenantRequest
+	(*ListTenantsRequest)(nil),      // 39: meridian.v1.ListTenantsRequest
+	(*SetAudienceRequest)(nil),      // 40: meridian.v1.SetAudienceRequest
+	(*UsageRequest)(nil),            // 41: meridian.v1.UsageRequest
+	(*SetEgressRequest)(nil),        // 42: meridian.v1.SetEgressRequest
+	(*SetSecretRequest)(nil),        // 43: meridian.v1.SetSecretRequest
+	(*DeleteSecretRequest)(nil),     // 44: meridian.v1.DeleteSecretRequest
+	(*ListEgressRequest)(nil),       // 45: meridian.v1.ListEgressRequest
+	(*ResumeEgressRequest)(nil),     // 46: meridian.v1.ResumeEgressRequest
+	(*IssueTokenRequest)(nil),       // 47: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 48: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 49: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 50: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 51: meridian.v1.CallResponse
+	(*QueryResponse)(nil),           // 52: meridian.v1.QueryResponse
+	(*WhereResponse)(nil),           // 53: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 54: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 55: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 56: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 57: meridian.v1.ListServicesResponse
+	(*LogsResponse)(nil),            // 58: meridian.v1.LogsResponse
+	(*InspectResponse)(nil),         // 59: meridian.v1.InspectResponse
+	(*AbandonResponse)(nil),         // 60: meridian.v1.AbandonResponse
+	(*ExportResponse)(nil),          // 61: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 62: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 63: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 64: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 65: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 66: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 67: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 68: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 69: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 70: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 71: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 72: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 73: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 74: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 75: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 76: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 77: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 78: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 79: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 80: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 81: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 82: meridian.v1.RolloutResponse
+	(*BackupResponse)(nil),          // 83: meridian.v1.BackupResponse
+	(*SnapshotResponse)(nil),        // 84: meridian.v1.SnapshotResponse
+	(*Tenant)(nil),                  // 85: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 86: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 87: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 88: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 89: meridian.v1.UsageResponse
+	(*ListEgressResponse)(nil),      // 90: meridian.v1.ListEgressResponse
+	(*IssueTokenResponse)(nil),      // 91: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 92: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 93: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 94: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
-	1,  // 1: meridian.v1.Grid.Where:input_type -> meridian.v1.WhereRequest
-	2,  // 2: meridian.v1.Grid.Deploy:input_type -> meridian.v1.DeployRequest
-	3,  // 3: meridian.v1.Grid.Upgrade:input_type -> meridian.v1.UpgradeRequest
-	4,  // 4: meridian.v1.Grid.Delete:input_type -> meridian.v1.DeleteRequest
-	5,  // 5: meridian.v1.Grid.ListServices:input_type -> meridian.v1.ListServicesRequest
-	6,  // 6: meridian.v1.Grid.Logs:input_type -> meridian.v1.LogsRequest
-	7,  // 7: meridian.v1.Grid.Inspect:input_type -> meridian.v1.InspectRequest
-	8,  // 8: meridian.v1.Grid.Abandon:input_type -> meridian.v1.AbandonRequest
-	9,  // 9: meridian.v1.Grid.Export:input_type -> meridian.v1.ExportRequest
-	10, // 10: meridian.v1.Grid.Import:input_type -> meridian.v1.ImportRequest
-	11, // 11: meridian.v1.Grid.Order:input_type -> meridian.v1.OrderRequest
-	12, // 12: meridian.v1.Grid.MoveBack:input_type -> meridian.v1.MoveBackRequest
-	13, // 13: meridian.v1.Grid.ListMoves:input_type -> meridian.v1.ListMovesRequest
-	14, // 14: meridian.v1.Grid.Waits:input_type -> meridian.v1.WaitsRequest
-	15, // 15: meridian.v1.Grid.SlowCalls:input_type -> meridian.v1.SlowCallsRequest
-	16, // 16: meridian.v1.Grid.Explain:input_type -> meridian.v1.ExplainRequest
-	17, // 17: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
-	18, // 18: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
-	19, // 19: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
-	20, // 20: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
-	21, // 21: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
-	22, // 22: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
-	23, // 23: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
-	24, // 24: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
-	25, // 25: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
-	26, // 26: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
-	27, // 27: meridian.v1.Grid.SetModuleBudget:input_type -> meridian.v1.SetModuleBudgetRequest
-	28, // 28: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
-	29, // 29: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
-	30, // 30: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
-	31, // 31: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
-	32, // 32: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
-	33, // 33: meridian.v1.Grid.Backup:input_type -> meridian.v1.BackupRequest
-	34, // 34: meridian.v1.Grid.Snapshot:input_type -> meridian.v1.SnapshotRequest
-	35, // 35: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
-	36, // 36: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
-	37, // 37: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
-	38, // 38: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
-	39, // 39: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
-	40, // 40: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
-	41, // 41: meridian.v1.Grid.SetEgress:input_type -> meridian.v1.SetEgressRequest
-	42, // 42: meridian.v1.Grid.SetSecret:input_type -> meridian.v1.SetSecretRequest
-	43, // 43: meridian.v1.Grid.DeleteSecret:input_type -> meridian.v1.DeleteSecretRequest
-	44, // 44: meridian.v1.Grid.ListEgress:input_type -> meridian.v1.ListEgressRequest
-	45, // 45: meridian.v1.Grid.ResumeEgress:input_type -> meridian.v1.ResumeEgressRequest
-	46, // 46: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	47, // 47: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	48, // 48: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	49, // 49: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	50, // 50: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	51, // 51: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	52, // 52: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	53, // 53: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	54, // 54: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	55, // 55: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	56, // 56: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
-	57, // 57: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
-	58, // 58: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
-	59, // 59: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	60, // 60: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	61, // 61: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	61, // 62: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	62, // 63: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	63, // 64: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	64, // 65: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	65, // 66: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	66, // 67: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	67, // 68: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	68, // 69: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	69, // 70: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	70, // 71: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	70, // 72: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	71, // 73: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	72, // 74: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	73, // 75: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	74, // 76: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	75, // 77: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
-	76, // 78: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	77, // 79: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	78, // 80: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	79, // 81: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	80, // 82: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	81, // 83: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
-	82, // 84: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
-	83, // 85: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	83, // 86: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	84, // 87: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	85, // 88: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	86, // 89: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	87, // 90: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	88, // 91: meridian.v1.Grid.SetEgress:output_type -> meridian.v1.ListEgressResponse
-	88, // 92: meridian.v1.Grid.SetSecret:output_type -> meridian.v1.ListEgressResponse
-	88, // 93: meridian.v1.Grid.DeleteSecret:output_type -> meridian.v1.ListEgressResponse
-	88, // 94: meridian.v1.Grid.ListEgress:output_type -> meridian.v1.ListEgressResponse
-	88, // 95: meridian.v1.Grid.ResumeEgress:output_type -> meridian.v1.ListEgressResponse
-	89, // 96: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	90, // 97: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	91, // 98: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	92, // 99: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	50, // [50:100] is the sub-list for method output_type
-	0,  // [0:50] is the sub-list for method input_type
+	1,  // 1: meridian.v1.Grid.Query:input_type -> meridian.v1.QueryRequest
+	2,  // 2: meridian.v1.Grid.Where:input_type -> meridian.v1.WhereRequest
+	3,  // 3: meridian.v1.Grid.Deploy:input_type -> meridian.v1.DeployRequest
+	4,  // 4: meridian.v1.Grid.Upgrade:input_type -> meridian.v1.UpgradeRequest
+	5,  // 5: meridian.v1.Grid.Delete:input_type -> meridian.v1.DeleteRequest
+	6,  // 6: meridian.v1.Grid.ListServices:input_type -> meridian.v1.ListServicesRequest
+	7,  // 7: meridian.v1.Grid.Logs:input_type -> meridian.v1.LogsRequest
+	8,  // 8: meridian.v1.Grid.Inspect:input_type -> meridian.v1.InspectRequest
+	9,  // 9: meridian.v1.Grid.Abandon:input_type -> meridian.v1.AbandonRequest
+	10, // 10: meridian.v1.Grid.Export:input_type -> meridian.v1.ExportRequest
+	11, // 11: meridian.v1.Grid.Import:input_type -> meridian.v1.ImportRequest
+	12, // 12: meridian.v1.Grid.Order:input_type -> meridian.v1.OrderRequest
+	13, // 13: meridian.v1.Grid.MoveBack:input_type -> meridian.v1.MoveBackRequest
+	14, // 14: meridian.v1.Grid.ListMoves:input_type -> meridian.v1.ListMovesRequest
+	15, // 15: meridian.v1.Grid.Waits:input_type -> meridian.v1.WaitsRequest
+	16, // 16: meridian.v1.Grid.SlowCalls:input_type -> meridian.v1.SlowCallsRequest
+	17, // 17: meridian.v1.Grid.Explain:input_type -> meridian.v1.ExplainRequest
+	18, // 18: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
+	19, // 19: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
+	20, // 20: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
+	21, // 21: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
+	22, // 22: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
+	23, // 23: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
+	24, // 24: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
+	25, // 25: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
+	26, // 26: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
+	27, // 27: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
+	28, // 28: meridian.v1.Grid.SetModuleBudget:input_type -> meridian.v1.SetModuleBudgetRequest
+	29, // 29: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
+	30, // 30: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
+	31, // 31: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
+	32, // 32: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
+	33, // 33: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
+	34, // 34: meridian.v1.Grid.Backup:input_type -> meridian.v1.BackupRequest
+	35, // 35: meridian.v1.Grid.Snapshot:input_type -> meridian.v1.SnapshotRequest
+	36, // 36: meridian.v1.Grid.CreateTenant:input_type -> meridian.v1.CreateTenantRequest
+	37, // 37: meridian.v1.Grid.SetTenant:input_type -> meridian.v1.SetTenantRequest
+	38, // 38: meridian.v1.Grid.DeleteTenant:input_type -> meridian.v1.DeleteTenantRequest
+	39, // 39: meridian.v1.Grid.ListTenants:input_type -> meridian.v1.ListTenantsRequest
+	40, // 40: meridian.v1.Grid.SetAudience:input_type -> meridian.v1.SetAudienceRequest
+	41, // 41: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
+	42, // 42: meridian.v1.Grid.SetEgress:input_type -> meridian.v1.SetEgressRequest
+	43, // 43: meridian.v1.Grid.SetSecret:input_type -> meridian.v1.SetSecretRequest
+	44, // 44: meridian.v1.Grid.DeleteSecret:input_type -> meridian.v1.DeleteSecretRequest
+	45, // 45: meridian.v1.Grid.ListEgress:input_type -> meridian.v1.ListEgressRequest
+	46, // 46: meridian.v1.Grid.ResumeEgress:input_type -> meridian.v1.ResumeEgressRequest
+	47, // 47: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	48, // 48: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	49, // 49: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	50, // 50: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	51, // 51: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	52, // 52: meridian.v1.Grid.Query:output_type -> meridian.v1.QueryResponse
+	53, // 53: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	54, // 54: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	55, // 55: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	56, // 56: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	57, // 57: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	58, // 58: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
+	59, // 59: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
+	60, // 60: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
+	61, // 61: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	62, // 62: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	63, // 63: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	63, // 64: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	64, // 65: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	65, // 66: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	66, // 67: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	67, // 68: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	68, // 69: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	69, // 70: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	70, // 71: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	71, // 72: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	72, // 73: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	72, // 74: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	73, // 75: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	74, // 76: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	75, // 77: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	76, // 78: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	77, // 79: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	78, // 80: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	79, // 81: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	80, // 82: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	81, // 83: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	82, // 84: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	83, // 85: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
+	84, // 86: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
+	85, // 87: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	85, // 88: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	86, // 89: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	87, // 90: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	88, // 91: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	89, // 92: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	90, // 93: meridian.v1.Grid.SetEgress:output_type -> meridian.v1.ListEgressResponse
+	90, // 94: meridian.v1.Grid.SetSecret:output_type -> meridian.v1.ListEgressResponse
+	90, // 95: meridian.v1.Grid.DeleteSecret:output_type -> meridian.v1.ListEgressResponse
+	90, // 96: meridian.v1.Grid.ListEgress:output_type -> meridian.v1.ListEgressResponse
+	90, // 97: meridian.v1.Grid.ResumeEgress:output_type -> meridian.v1.ListEgressResponse
+	91, // 98: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	92, // 99: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	93, // 100: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	94, // 101: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	51, // [51:102] is the sub-list for method output_type
+	0,  // [0:51] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -611,22 +611,23 @@ func (x *GroupStatus) GetRefusing() []string {
 }
 
 type ReplicaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`    // leader, follower, candidate, recovering or unreachable
-	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // caught up, voting, and in touch with a leader
-	WaitingFor    string                 `protobuf:"bytes,4,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied       uint64                 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
-	Checkpoint    uint64                 `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	LogBytes      int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"`  // why its state was last rebuilt, if it ever was
-	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                               // empty if it has none, or has not answered
-	LeaderZone    string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"` // the zone that leaders prefer, by its configuration; empty likewise
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Index            uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Role             string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`    // leader, follower, candidate, recovering or unreachable
+	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // caught up, voting, and in touch with a leader
+	WaitingFor       string                 `protobuf:"bytes,4,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Term             uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Commit           uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied          uint64                 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	Checkpoint       uint64                 `protobuf:"varint,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	LogBytes         int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	FreeBytes        int64                  `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	LastRepair       string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"`                        // why its state was last rebuilt, if it ever was
+	Zone             string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                                                     // empty if it has none, or has not answered
+	LeaderZone       string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`                       // the zone that leaders prefer, by its configuration; empty likewise
+	QueriesPerSecond float64                `protobuf:"fixed64,670,opt,name=queries_per_second,json=queriesPerSecond,proto3" json:"queries_per_second,omitempty"` // that it has lately answered
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -748,6 +749,13 @@ func (x *ReplicaStatus) GetLeaderZone() string {
 		return x.LeaderZone
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetQueriesPerSecond() float64 {
+	if x != nil {
+		return x.QueriesPerSecond
+	}
+	return 0
 }
 
 // GroupLoad is what a group has done over the last few seconds.
@@ -2472,7 +2480,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
 	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
-	"\a_leader\"\xea\x02\n" +
+	"\a_leader\"\x99\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -2493,7 +2501,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"lastRepair\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
 	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
-	"leaderZone\"\xe1\x06\n" +
+	"leaderZone\x12-\n" +
+	"\x12queries_per_second\x18\x9e\x05 \x01(\x01R\x10queriesPerSecond\"\xe1\x06\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +

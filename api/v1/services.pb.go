@@ -496,6 +496,126 @@ func (x *CallResponse) GetEra() uint64 {
 	return 0
 }
 
+type QueryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Method        string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryRequest) Reset() {
+	*x = QueryRequest{}
+	mi := &file_api_v1_services_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryRequest) ProtoMessage() {}
+
+func (x *QueryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
+func (*QueryRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QueryRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+type QueryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"` // where the query ran
+	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryResponse) Reset() {
+	*x = QueryResponse{}
+	mi := &file_api_v1_services_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryResponse) ProtoMessage() {}
+
+func (x *QueryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
+func (*QueryResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QueryResponse) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type WhereRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -506,7 +626,7 @@ type WhereRequest struct {
 
 func (x *WhereRequest) Reset() {
 	*x = WhereRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[6]
+	mi := &file_api_v1_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +638,7 @@ func (x *WhereRequest) String() string {
 func (*WhereRequest) ProtoMessage() {}
 
 func (x *WhereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[6]
+	mi := &file_api_v1_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +651,7 @@ func (x *WhereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
 func (*WhereRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WhereRequest) GetAddress() string {
@@ -561,7 +681,7 @@ type WhereResponse struct {
 
 func (x *WhereResponse) Reset() {
 	*x = WhereResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[7]
+	mi := &file_api_v1_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +693,7 @@ func (x *WhereResponse) String() string {
 func (*WhereResponse) ProtoMessage() {}
 
 func (x *WhereResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[7]
+	mi := &file_api_v1_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +706,7 @@ func (x *WhereResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereResponse.ProtoReflect.Descriptor instead.
 func (*WhereResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WhereResponse) GetGroup() uint32 {
@@ -639,7 +759,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[8]
+	mi := &file_api_v1_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +771,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[8]
+	mi := &file_api_v1_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +784,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeployRequest) GetModule() *Module {
@@ -714,7 +834,7 @@ type NewClass struct {
 
 func (x *NewClass) Reset() {
 	*x = NewClass{}
-	mi := &file_api_v1_services_proto_msgTypes[9]
+	mi := &file_api_v1_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +846,7 @@ func (x *NewClass) String() string {
 func (*NewClass) ProtoMessage() {}
 
 func (x *NewClass) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[9]
+	mi := &file_api_v1_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +859,7 @@ func (x *NewClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewClass.ProtoReflect.Descriptor instead.
 func (*NewClass) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NewClass) GetPartition() *NewService {
@@ -787,7 +907,7 @@ type NewService struct {
 
 func (x *NewService) Reset() {
 	*x = NewService{}
-	mi := &file_api_v1_services_proto_msgTypes[10]
+	mi := &file_api_v1_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +919,7 @@ func (x *NewService) String() string {
 func (*NewService) ProtoMessage() {}
 
 func (x *NewService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[10]
+	mi := &file_api_v1_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +932,7 @@ func (x *NewService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewService.ProtoReflect.Descriptor instead.
 func (*NewService) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NewService) GetAddress() string {
@@ -868,7 +988,7 @@ type DeployResponse struct {
 
 func (x *DeployResponse) Reset() {
 	*x = DeployResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[11]
+	mi := &file_api_v1_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1000,7 @@ func (x *DeployResponse) String() string {
 func (*DeployResponse) ProtoMessage() {}
 
 func (x *DeployResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[11]
+	mi := &file_api_v1_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1013,7 @@ func (x *DeployResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployResponse.ProtoReflect.Descriptor instead.
 func (*DeployResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeployResponse) GetModule() []byte {
@@ -939,7 +1059,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[12]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1071,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[12]
+	mi := &file_api_v1_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1084,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpgradeRequest) GetAddress() string {
@@ -1029,7 +1149,7 @@ type ClassMigration struct {
 
 func (x *ClassMigration) Reset() {
 	*x = ClassMigration{}
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1161,7 @@ func (x *ClassMigration) String() string {
 func (*ClassMigration) ProtoMessage() {}
 
 func (x *ClassMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[13]
+	mi := &file_api_v1_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1174,7 @@ func (x *ClassMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassMigration.ProtoReflect.Descriptor instead.
 func (*ClassMigration) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClassMigration) GetName() string {
@@ -1097,7 +1217,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1229,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[14]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1242,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpgradeResponse) GetService() *Service {
@@ -1164,7 +1284,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1296,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1309,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteRequest) GetAddress() string {
@@ -1219,7 +1339,7 @@ type Exported struct {
 
 func (x *Exported) Reset() {
 	*x = Exported{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1351,7 @@ func (x *Exported) String() string {
 func (*Exported) ProtoMessage() {}
 
 func (x *Exported) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1364,7 @@ func (x *Exported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exported.ProtoReflect.Descriptor instead.
 func (*Exported) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Exported) GetAddress() string {
@@ -1284,7 +1404,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1416,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1429,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1334,7 +1454,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1466,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1479,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1423,7 +1543,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1555,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1568,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1490,7 +1610,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1622,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1635,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1547,7 +1667,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1679,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1692,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1644,7 +1764,7 @@ type ExportHead struct {
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1776,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1789,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1719,7 +1839,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1851,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1864,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1781,7 +1901,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1913,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1926,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1851,7 +1971,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1983,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1996,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -1915,7 +2035,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2047,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2060,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{28}
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
@@ -1989,7 +2109,15 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x04R\x03era\"[\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\"T\n" +
+	"\fQueryRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"O\n" +
+	"\rQueryResponse\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"[\n" +
 	"\fWhereRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\n" +
@@ -2116,7 +2244,7 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),              // 0: meridian.v1.Service
 	(*Class)(nil),                // 1: meridian.v1.Class
@@ -2124,49 +2252,51 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*CallRequest)(nil),          // 3: meridian.v1.CallRequest
 	(*CallIdentity)(nil),         // 4: meridian.v1.CallIdentity
 	(*CallResponse)(nil),         // 5: meridian.v1.CallResponse
-	(*WhereRequest)(nil),         // 6: meridian.v1.WhereRequest
-	(*WhereResponse)(nil),        // 7: meridian.v1.WhereResponse
-	(*DeployRequest)(nil),        // 8: meridian.v1.DeployRequest
-	(*NewClass)(nil),             // 9: meridian.v1.NewClass
-	(*NewService)(nil),           // 10: meridian.v1.NewService
-	(*DeployResponse)(nil),       // 11: meridian.v1.DeployResponse
-	(*UpgradeRequest)(nil),       // 12: meridian.v1.UpgradeRequest
-	(*ClassMigration)(nil),       // 13: meridian.v1.ClassMigration
-	(*UpgradeResponse)(nil),      // 14: meridian.v1.UpgradeResponse
-	(*DeleteRequest)(nil),        // 15: meridian.v1.DeleteRequest
-	(*Exported)(nil),             // 16: meridian.v1.Exported
-	(*DeleteResponse)(nil),       // 17: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),  // 18: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil), // 19: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),        // 20: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),       // 21: meridian.v1.ExportResponse
-	(*ExportHead)(nil),           // 22: meridian.v1.ExportHead
-	(*Unfinished)(nil),           // 23: meridian.v1.Unfinished
-	(*ExportEnd)(nil),            // 24: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 25: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 26: meridian.v1.ImportResponse
-	(*Audience)(nil),             // 27: meridian.v1.Audience
+	(*QueryRequest)(nil),         // 6: meridian.v1.QueryRequest
+	(*QueryResponse)(nil),        // 7: meridian.v1.QueryResponse
+	(*WhereRequest)(nil),         // 8: meridian.v1.WhereRequest
+	(*WhereResponse)(nil),        // 9: meridian.v1.WhereResponse
+	(*DeployRequest)(nil),        // 10: meridian.v1.DeployRequest
+	(*NewClass)(nil),             // 11: meridian.v1.NewClass
+	(*NewService)(nil),           // 12: meridian.v1.NewService
+	(*DeployResponse)(nil),       // 13: meridian.v1.DeployResponse
+	(*UpgradeRequest)(nil),       // 14: meridian.v1.UpgradeRequest
+	(*ClassMigration)(nil),       // 15: meridian.v1.ClassMigration
+	(*UpgradeResponse)(nil),      // 16: meridian.v1.UpgradeResponse
+	(*DeleteRequest)(nil),        // 17: meridian.v1.DeleteRequest
+	(*Exported)(nil),             // 18: meridian.v1.Exported
+	(*DeleteResponse)(nil),       // 19: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),  // 20: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil), // 21: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),        // 22: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),       // 23: meridian.v1.ExportResponse
+	(*ExportHead)(nil),           // 24: meridian.v1.ExportHead
+	(*Unfinished)(nil),           // 25: meridian.v1.Unfinished
+	(*ExportEnd)(nil),            // 26: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),        // 27: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),       // 28: meridian.v1.ImportResponse
+	(*Audience)(nil),             // 29: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	27, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	29, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
 	1,  // 1: meridian.v1.Service.class:type_name -> meridian.v1.Class
 	4,  // 2: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
 	0,  // 3: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
 	2,  // 4: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
-	10, // 5: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
-	9,  // 6: meridian.v1.DeployRequest.class:type_name -> meridian.v1.NewClass
-	10, // 7: meridian.v1.NewClass.partition:type_name -> meridian.v1.NewService
+	12, // 5: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
+	11, // 6: meridian.v1.DeployRequest.class:type_name -> meridian.v1.NewClass
+	12, // 7: meridian.v1.NewClass.partition:type_name -> meridian.v1.NewService
 	0,  // 8: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
 	2,  // 9: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
-	13, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
+	15, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
 	0,  // 11: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	16, // 12: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	18, // 12: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
 	0,  // 13: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	22, // 14: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	24, // 15: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	24, // 14: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	26, // 15: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
 	2,  // 16: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
 	1,  // 17: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
-	23, // 18: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	25, // 18: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -2181,22 +2311,22 @@ func file_api_v1_services_proto_init() {
 	}
 	file_api_v1_tenants_proto_init()
 	file_api_v1_services_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[23].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

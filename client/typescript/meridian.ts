@@ -36,10 +36,10 @@ type Answer = { era?: string; gatewayTime?: number; held?: boolean } & ({ reply:
 
 type Body = BodyInit & { length: number };
 
-/** An Attempt is one request: a call, its withdrawal, an acknowledgement, or a question for an era. */
+/** An Attempt is one request: a call, its withdrawal, an acknowledgement, a question for an era, or a query. */
 interface Attempt {
   path: string;
-  identity: string;
+  identity: string; // a query's is empty
   received: number;
   body?: Body;
   inDoubt?: boolean; // an earlier attempt may have run, so a refusal of this one would settle nothing
@@ -131,7 +131,24 @@ export class Client {
 
   /** Is `call` for a reply in UTF-8. */
   async text(address: string, method: string, body?: string | Uint8Array): Promise<string> {
-    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(await this.call(address, method, body));
+    return decode(await this.call(address, method, body));
+  }
+
+  /** Runs a read-only handler, which sees every call that has ended. It waits for no other call or query. It throws a CallError, whose outcome is never unknown. */
+  async query(address: string, method: string, body: string | Uint8Array = ""): Promise<Uint8Array> {
+    const request = { path: pathOf([address, method]), identity: "", received: 0, body: typeof body === "string" ? body : new Uint8Array(body) };
+    for (let attempt = 0, wait = waitOf(this.options.timeoutMs ?? 30_000); ; attempt++) {
+      const answer = await this.post(new Flow(), request, attempt, wait);
+      if ("reply" in answer) return answer.reply;
+      const { problem } = answer;
+      if (problem.retryable && !shedding.includes(problem.code) && (await pause(attempt, wait))) continue;
+      throw failure(problem.kind === "outcome_unknown" ? { ...problem, kind: "refusal", code: "unavailable", reason: undefined } : problem);
+    }
+  }
+
+  /** Is `query` for a reply in UTF-8. */
+  async queryText(address: string, method: string, body?: string | Uint8Array): Promise<string> {
+    return decode(await this.query(address, method, body));
   }
 
   private flowTo(address: string): Flow {
@@ -146,8 +163,7 @@ export class Client {
   }
 
   private async send(flow: Flow, names: string[], body: Body): Promise<Uint8Array> {
-    if (names.some((name) => /^\.{0,2}$|\p{Surrogate}/u.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
-    const path = (flow.path = names.map(encodeURIComponent).join("/")), wait = waitOf(this.options.timeoutMs ?? 30_000);
+    const path = (flow.path = pathOf(names)), wait = waitOf(this.options.timeoutMs ?? 30_000);
     if (flow.eraAge() > eraMs) await this.learnEra(flow, wait);
     if (flow.inDoubt) await this.endDoubt(flow, wait);
     else if (Date.now() - flow.usedAt > idleMs) this.restart(flow);
@@ -334,14 +350,14 @@ export class Client {
     if (bytes > smallBodyBytes) watch.allowForSending(bytes, () => this.openBytes, () => this.probe(gateway));
     let answer: Answer;
     try {
-      const response = await fetch(`${this.gateways[gateway]}/v1/call/${request.path}`, {
+      const response = await fetch(`${this.gateways[gateway]}/v1/${request.identity ? "call" : "query"}/${request.path}`, {
         method: "POST",
         body: request.withdrawn ? undefined : request.body,
         redirect: "manual",
         signal: watch.signal,
         headers: {
           Authorization: `Bearer ${this.options.token.trim()}`,
-          "Meridian-Call": request.identity,
+          ...(request.identity && { "Meridian-Call": request.identity }),
           "Meridian-Received": `${request.received}`,
           "Meridian-Timeout": `${timeout}`,
           "Meridian-Patience": `${Math.max(timeout, Math.ceil(Math.min(end - performance.now(), longestPatienceMs)))}`,
@@ -411,6 +427,12 @@ class Watch {
   }
 }
 
+function pathOf(names: string[]): string {
+  if (names.some((name) => /^\.{0,2}$|\p{Surrogate}/u.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
+  return names.map(encodeURIComponent).join("/");
+}
+
+const decode = (reply: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(reply);
 const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set(), unwilling: new Set() });
 const stampOf = (identity: string) => +identity.split("/")[2];
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";

@@ -31,13 +31,34 @@ The reply is printed as it is. Text gets a final newline if it has none; --raw n
 		Args:              arguments("ADDRESS", "METHOD", "[BODY]"),
 		ValidArgsFunction: completeFirst(completeAddresses),
 	}
+	return withReply(cmd, "call", (*client.Client).Call)
+}
+
+func queryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "query ADDRESS METHOD [BODY]",
+		Short: "Read from a service, and print its reply",
+		Long: `Query runs one of a service's read-only handlers, on one replica. It sees every call that
+has ended. BODY and the reply are as for "meridian call".`,
+		Example:           `  meridian query cart@alice list`,
+		Args:              arguments("ADDRESS", "METHOD", "[BODY]"),
+		ValidArgsFunction: completeFirst(completeAddresses),
+	}
+	return withReply(cmd, "query", (*client.Client).Query)
+}
+
+// A sender makes a call or a query.
+type sender func(c *client.Client, ctx context.Context, address, method string, body []byte) (client.Reply, error)
+
+// withReply has a command send its arguments, and print the reply.
+func withReply(cmd *cobra.Command, noun string, send sender) *cobra.Command {
 	raw := cmd.Flags().Bool("raw", false, "print exactly the bytes of the reply")
 	cmd.RunE = online(func(ctx context.Context, r *remote, args []string) error {
 		body, err := callBody(cmd.InOrStdin(), args[2:])
 		if err != nil {
 			return err
 		}
-		reply, err := r.call(ctx, args[0], args[1], body)
+		reply, err := r.send(ctx, noun, send, args[0], args[1], body)
 		if err != nil {
 			return err
 		}
@@ -75,7 +96,7 @@ func callBody(stdin io.Reader, args []string) ([]byte, error) {
 	return body, err
 }
 
-func (r *remote) call(ctx context.Context, address, method string, body []byte) (client.Reply, error) {
+func (r *remote) send(ctx context.Context, noun string, send sender, address, method string, body []byte) (client.Reply, error) {
 	// The client would wait for a grid that isn't running to come back, which a person doesn't want.
 	if probe, err := client.Dial(ctx, r.config); err == nil {
 		probe.Close()
@@ -87,17 +108,17 @@ func (r *remote) call(ctx context.Context, address, method string, body []byte) 
 		defer close(said)
 		r.note(`Still waiting for %s. If its group is stuck, "meridian status" says on what.`, address)
 	})
-	reply, err := r.client.Call(ctx, address, method, body)
+	reply, err := send(r.client, ctx, address, method, body)
 	if !slow.Stop() {
 		<-said
 	}
 	if failed, ok := errors.AsType[*client.Error](err); ok {
-		return reply, advise(errors.New(printable(err.Error())), "%s", callAdvice(failed))
+		return reply, advise(errors.New(printable(err.Error())), "%s", callAdvice(noun, failed))
 	}
 	return reply, err
 }
 
-func callAdvice(e *client.Error) string {
+func callAdvice(noun string, e *client.Error) string {
 	switch {
 	case e.Kind == client.ErrOutcomeUnknown:
 		return "The call may have run: check before you call again. " + checkStatus
@@ -106,7 +127,7 @@ func callAdvice(e *client.Error) string {
 	case e.Code == "unauthenticated":
 		return checkToken
 	case e.Retryable:
-		return "The call had no effect, and may be made again. " + checkStatus
+		return "The " + noun + " had no effect, and may be made again. " + checkStatus
 	}
-	return "The call had no effect. Correct it, and call again."
+	return "The " + noun + " had no effect. Correct it, and " + noun + " again."
 }

@@ -71,7 +71,7 @@ func (g *Gateway) api() (string, http.Handler) {
 		if b.Role.Allows(token.Deploy) {
 			handler, limit = large, admin.MaxRequestBytes
 		}
-		if r.URL.Path == apiv1connect.GridSnapshotProcedure || r.URL.Path == apiv1connect.GridCallProcedure {
+		if r.URL.Path == apiv1connect.GridSnapshotProcedure || admin.RunsHandler(r.URL.Path) {
 			// Compressing a backup or a reply takes several times the CPU that all the rest of it does.
 			r.Header.Del("Accept-Encoding")
 			r.Header.Del("Grpc-Accept-Encoding")
@@ -98,10 +98,7 @@ var compressLarge = connect.WithCompressMinBytes(64 << 10)
 func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*connect.Response[apiv1.CallResponse], error) {
 	e := a.call(ctx, r.Msg, r.Header())
 	if a.gateway.metrics.count(e.Code); e.Code != outcome.Replied {
-		if r.Peer().Protocol == connect.ProtocolGRPC { // HTTP/2 allows no space at either end of a trailer, and clients drop such a one
-			e.Body = bytes.Trim(e.Body, " ")
-		}
-		return nil, apiError(e)
+		return nil, failureFor(r.Peer(), e)
 	}
 	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch), Era: uint64(e.Era)}), nil
 }
@@ -115,10 +112,7 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header)
 	}
 	malformed := parseRequestHeaders(header, &c)
 	takeForAck(&c, len(c.Body) == 0)
-	if deadline, ok := ctx.Deadline(); ok {
-		left := uint64(max(1, time.Until(deadline).Milliseconds()))
-		c.Timeout = min(left, cmp.Or(c.Timeout, left))
-	}
+	limitTimeout(ctx, &c)
 	room := roomFor(len(c.Body))
 	r.Body = nil // only one copy is charged
 	d := cmp.Or(malformed, strayHeader(header, id != nil), check(b, &c, id != nil))
@@ -129,6 +123,20 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header)
 		return d.ending()
 	}
 	return a.gateway.call(ctx, b, &c, room)
+}
+
+func limitTimeout(ctx context.Context, c *pipeline.Call) {
+	if deadline, ok := ctx.Deadline(); ok {
+		left := uint64(max(1, time.Until(deadline).Milliseconds()))
+		c.Timeout = min(left, cmp.Or(c.Timeout, left))
+	}
+}
+
+func failureFor(peer connect.Peer, e ending) *connect.Error {
+	if peer.Protocol == connect.ProtocolGRPC { // HTTP/2 allows no space at either end of a trailer, and clients drop such a one
+		e.Body = bytes.Trim(e.Body, " ")
+	}
+	return apiError(e)
 }
 
 // strayHeader refuses the headers of POST /v1/call, for which the API has fields: their sender relies on them.

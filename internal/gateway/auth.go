@@ -59,7 +59,9 @@ type bearer struct {
 	caller grid.Caller
 	*account
 
-	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
+	sessionSubject uint32 // see grid.SessionID
+
+	tooManyCalls, tooManyQueries, tooManyBytes, overRate *denial // made once, since they may come in floods
 
 	calls    atomic.Int64
 	lastSeen atomic.Int64 // in seconds since 1970
@@ -146,6 +148,9 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 			b.InFlight = token.DefaultInFlight
 		}
 		b.tooManyCalls = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may have %d calls in flight", b.InFlight))}
+		b.tooManyQueries = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make a query only with fewer than %d calls and queries in flight", b.InFlight-b.InFlight/4))}
+		b.overRate = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
+		b.sessionSubject = b.Session(nil).Subject()
 		b.tooManyBytes = &denial{outcome.RateLimited, b.limitReached("has its share of this gateway's memory in flight")}
 		if b.Rate > 0 {
 			b.rate, b.upkeep = rate.NewLimiter(rate.Limit(b.Rate), b.Rate), rate.NewLimiter(rate.Limit(b.Rate), b.Rate)
@@ -221,8 +226,8 @@ func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *d
 		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
-	case b.rate != nil && r.URL.Path != pipeline.Path && !b.rateFor(r).Allow(): // a pipeline that is slowed leaves none of the rate to open another
-		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
+	case r.URL.Path != pipeline.Path && !b.allows(r): // a pipeline that is slowed leaves none of the rate to open another
+		d = b.overRate
 		if b.open.Add(int64(w)) <= maxOpen && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
 			accountForBody(r)
 			skipBody(r)

@@ -12,15 +12,15 @@ import (
 // preflightSeconds is for how long a browser may go on calling after its origin has been taken off a tenant's list.
 const preflightSeconds = 60
 
-// forBrowsers lets web pages make calls, from the origins that the service's tenant allows. Such a call needs a token like any other.
+// forBrowsers lets web pages make calls and queries, from the origins that the service's tenant allows. Such a call needs a token like any other.
 // Only the address's prefix counts, so a preflight, which has no token, doesn't show whether a service exists.
-func (g *Gateway) forBrowsers(call http.Handler) http.Handler {
+func (g *Gateway) forBrowsers(call http.Handler, prefix string, methods ...string) http.Handler {
 	crossOrigin := cors.New(cors.Options{
 		AllowOriginVaryRequestFunc: func(r *http.Request, origin string) (bool, []string) {
-			address, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, callPath), "/")
+			address, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, prefix), "/")
 			return g.tenants.allowsOrigin(grid.Prefix(address), origin), nil
 		},
-		AllowedMethods: []string{http.MethodPost},
+		AllowedMethods: methods,
 		AllowedHeaders: []string{"*"},
 		ExposedHeaders: []string{"*"},
 		MaxAge:         preflightSeconds,

@@ -182,6 +182,10 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	if e.Code != outcome.Replied || !asksForEra(r.Header) {
 		g.metrics.count(e.Code)
 	}
+	g.writeEnding(w, &e)
+}
+
+func (g *Gateway) writeEnding(w http.ResponseWriter, e *ending) {
 	setRoute(w.Header(), e.Route)
 	setEra(w.Header(), e.Era)
 	g.forwarder.sayLast(w.Header())
@@ -204,8 +208,7 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 var octetStream, noSniff = []string{"application/octet-stream"}, []string{"nosniff"}
 
 func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bearer) ending {
-	control := http.NewResponseController(w)
-	control.SetReadDeadline(time.Now().Add(bodyTimeout))
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
 		return (&denial{outcome.WrongMethod, "a call is a POST"}).ending()
@@ -218,29 +221,37 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 	if d == nil && c.AsksForEra() && r.ContentLength != 0 {
 		d = &denial{outcome.Malformed, "a question for an era has no body"}
 	}
+	room, d := g.takeBody(w, r, b, &c, d, g.reserveAlone)
+	if d != nil {
+		return d.ending()
+	}
+	return g.call(r.Context(), b, &c, room)
+}
+
+// takeBody reserves room for a request's body, and reads it. It skips that of a request which has been denied, before or now.
+func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, b *bearer, c *pipeline.Call, d *denial, reserve func(*bearer, int64) *denial) (room int64, _ *denial) {
 	if d == nil && r.ContentLength > grid.MaxBodyBytes {
 		d = tooLarge
 	}
-	room := roomFor(grid.MaxBodyBytes)
-	if r.ContentLength >= 0 {
-		room = roomFor(int(r.ContentLength))
+	if room = roomFor(grid.MaxBodyBytes); r.ContentLength >= 0 {
+		room = roomFor(len(c.Body) + int(r.ContentLength))
 	}
 	if d == nil {
-		d = g.reserveAlone(b, room)
+		d = reserve(b, room)
 	}
 	if d != nil {
 		skipBody(r)
-		return d.ending()
+		return 0, d
 	}
 	if c.Body, d = readBody(w, r); d == nil && b.valid.Err() != nil {
 		d = &denial{outcome.Unauthenticated, context.Cause(b.valid).Error()} // it has ended while the body came
 	}
 	if d != nil {
 		g.release(b, room)
-		return d.ending()
+		return 0, d
 	}
-	control.SetReadDeadline(time.Time{})
-	return g.call(r.Context(), b, &c, room)
+	http.NewResponseController(w).SetReadDeadline(time.Time{})
+	return room, nil
 }
 
 var tooLarge = &denial{outcome.TooLarge, fmt.Sprintf("a call's body is at most %d bytes", grid.MaxBodyBytes)}
@@ -264,16 +275,20 @@ func readBody(w http.ResponseWriter, r *http.Request) (body []byte, _ *denial) {
 	return body, nil
 }
 
-// parseCall reads all of a call but its body.
-func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identified bool, d *denial) {
-	address, method, _ := strings.Cut(strings.TrimPrefix(escapedPath, callPath), "/")
+// parseTarget reads the address and the method that follow a prefix.
+func parseTarget(escapedPath, prefix string, c *pipeline.Call) bool {
+	address, method, _ := strings.Cut(strings.TrimPrefix(escapedPath, prefix), "/")
 	address, addressErr := url.PathUnescape(address)
 	method, methodErr := url.PathUnescape(method)
-	if addressErr != nil || methodErr != nil || address == "" || method == "" {
+	c.Address, c.Method = []byte(address), []byte(method)
+	return addressErr == nil && methodErr == nil && address != "" && method != ""
+}
+
+// parseCall reads all of a call but its body.
+func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identified bool, d *denial) {
+	if !parseTarget(escapedPath, callPath, &c) {
 		return c, false, &denial{outcome.Malformed, "a call's path is " + callPath + "ADDRESS/METHOD"}
 	}
-	c.Address, c.Method = []byte(address), []byte(method)
-
 	// A header that is present but empty is an error: its sender believes that it may resend.
 	identities := header["Meridian-Call"]
 	identified = len(identities) > 0

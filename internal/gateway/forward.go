@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian/api/v1/apiv1connect"
+	"meridian/internal/gateway/admin"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/pipeline"
 )
@@ -75,7 +75,7 @@ func (f *forwarder) attach(serving context.Context, server *http.Server) {
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case f.successor.Load() == nil && (isCall(r) || r.URL.Path == apiv1connect.GridCallProcedure):
+		case f.successor.Load() == nil && (isCall(r) || isQuery(r) || admin.RunsHandler(r.URL.Path)):
 			own.ServeHTTP(w, r)
 		case f.successor.Load() == nil: // it would wait in vain for a router that has left the network
 			ctx, cancel := context.WithCancel(r.Context())

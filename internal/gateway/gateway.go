@@ -228,10 +228,13 @@ func (g *Gateway) routes() http.Handler {
 		mux.Handle("/", open(serveNotFound))
 	}
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
-	call := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveCall))
+	call := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveCall), callPath, http.MethodPost)
+	query := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveQuery), queryPath, http.MethodGet, http.MethodPost)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isCall(r) {
 			call.ServeHTTP(w, r)
+		} else if isQuery(r) {
+			query.ServeHTTP(w, r)
 		} else {
 			mux.ServeHTTP(w, r)
 		}

@@ -15,6 +15,8 @@ type metrics struct {
 	registry      *prometheus.Registry
 	grid          *gridMetrics
 	calls         [outcome.Codes]prometheus.Counter
+	queries       [outcome.Codes]prometheus.Counter
+	querySeconds  prometheus.Histogram
 	denied        *prometheus.CounterVec
 	requests      *prometheus.CounterVec
 	seconds       prometheus.Histogram
@@ -35,9 +37,11 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	}
 
 	calls := add.NewCounterVec(counter("calls_total", "Calls that have ended, by how."), []string{"kind", "code"})
+	queries := add.NewCounterVec(counter("queries_total", "Queries that have ended, by how."), []string{"code"})
 	for i := range m.calls {
 		code := outcome.Code(i)
 		m.calls[i] = calls.WithLabelValues(string(code.Kind()), code.String())
+		m.queries[i] = queries.WithLabelValues(code.String())
 	}
 	m.denied = add.NewCounterVec(counter("denied_total", "Requests turned away for their token."), []string{"code"})
 	for _, code := range []outcome.Code{outcome.Unauthenticated, outcome.Forbidden, outcome.RateLimited} {
@@ -47,6 +51,10 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	m.seconds = add.NewHistogram(prometheus.HistogramOpts{
 		Name: prefix + "call_seconds", Help: "The time that single calls take, with any for which their services defer the reply; pipelined ones are not timed.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
+	})
+	m.querySeconds = add.NewHistogram(prometheus.HistogramOpts{
+		Name: prefix + "query_seconds", Help: "The time that single queries take; pipelined ones are not timed.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 17),
 	})
 	m.pipelines = add.NewGauge(gauge("pipelines", "Open pipelines."))
 	m.revocationsAt = add.NewGauge(gauge("revocations_timestamp_seconds", "When the registry last gave its list of revoked tokens."))

@@ -52,6 +52,7 @@ type pipe struct {
 	sessions map[string]grid.SessionID // saves hashing a session's name for each call
 	refused  refusedRuns
 	resends  *freeResends
+	queries  []router.Query // of the frame that is being read
 	wake     chan struct{}
 
 	mu     sync.Mutex
@@ -118,6 +119,9 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 			} else if c.IsPing() {
 				p.answer(&pipeline.Outcome{Tag: c.Tag, Code: outcome.Malformed})
 				continue
+			} else if c.Query {
+				p.admitQuery(&c)
+				continue
 			} else if p.mustWait(&c) {
 				p.dispatch(&scratch, done)
 				err = p.rateFor(&c).Wait(p.ctx)
@@ -130,6 +134,7 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 			}
 		}
 		p.dispatch(&scratch, done)
+		p.dispatchQueries()
 		if p.gateway.cfg.Router.Then(func() { frames.Release(size) }); err != nil {
 			return err
 		}
@@ -285,7 +290,7 @@ func (p *pipe) discard() {
 // writeOutcomes sends all small outcomes that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	out := progressWriter{conn}
-	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.EraQuestionsHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n"
+	headers := pipeline.ErasHeader + ": 1\r\n" + pipeline.EraQuestionsHeader + ": 1\r\n" + pipeline.DoubtsHeader + ": 1\r\n" + pipeline.QueriesHeader + ": 1\r\n"
 	if p.bearer.rate != nil {
 		headers += pipeline.RateHeader + ": " + strconv.Itoa(p.bearer.Rate) + "\r\n"
 	}

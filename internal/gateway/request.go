@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "meridian/api/v1"
-	"meridian/api/v1/apiv1connect"
 	"meridian/internal/gateway/admin"
 )
 
@@ -59,7 +58,7 @@ func apiRequestOf(ctx context.Context) *apiRequest { return ctx.Value(apiRequest
 
 // newAPIRequest takes over the request's weight. The caller must let go.
 func (g *Gateway) newAPIRequest(r *http.Request, out *response, limit int64) *apiRequest {
-	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: out.bearer, response: out, limit: limit, ratio: 1, isCall: r.URL.Path == apiv1connect.GridCallProcedure}
+	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: out.bearer, response: out, limit: limit, ratio: 1, isCall: admin.RunsHandler(r.URL.Path)}
 	a.framed = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 		if encoding := r.Header.Get(header); encoding != "" && encoding != "identity" {
@@ -111,7 +110,8 @@ func (a *apiRequest) letGo() {
 
 // received checks a message that has been decoded, and sets its charge to what it has turned out to be.
 func (a *apiRequest) received(message any) error {
-	if _, ok := message.(*apiv1.CallRequest); ok { // it has the checks and the room of any call
+	switch message.(type) {
+	case *apiv1.CallRequest, *apiv1.QueryRequest: // it has the checks and the room of any call
 		a.charge(0, 0)
 		return nil
 	}

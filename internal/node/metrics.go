@@ -74,6 +74,7 @@ func (s sheet) health(h *control.Health) (open bool) {
 	s.gauge("replica_checkpoint_index", "The entry of the replica's last checkpoint.", float64(h.Checkpoint))
 	s.gauge("replica_log_bytes", "Size of the replica's log.", float64(h.LogBytes))
 	s.counter("replica_catch_up_bytes_total", "Bytes of its peers' states that the replica has fetched to catch up.", uint64(h.CatchUpBytes))
+	s.counter("replica_queries_total", "Queries that the replica has answered.", h.Queries)
 	var bytes, age int64
 	for _, b := range h.Streams {
 		bytes, age = bytes+b.Bytes, max(age, b.AgeNanos)

@@ -46,6 +46,19 @@ func (l *leader) tellClients(bytes int, send func()) {
 	}
 }
 
+// openCut returns the last cut beyond which queries may show a state. Any replica may answer those, so their gateways hold them.
+// It goes by the committed state, since a leader that has been deposed may hear of a cut that its successor holds answers for.
+func (l *leader) openCut() uint64 {
+	h := l.answerHold
+	if h == nil || h.state != holdPending || l.r.state.cut < h.cut {
+		return l.r.state.cut
+	}
+	if len(h.held) == 0 {
+		l.tellClients(0, func() {}) // so that the hold ends in time, even if no call is answered
+	}
+	return h.cut - 1
+}
+
 func (h *answerHold) end(state holdState) {
 	if h == nil || h.state != holdPending {
 		return

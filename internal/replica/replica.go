@@ -24,6 +24,7 @@ import (
 	"meridian/internal/replica/budget"
 	"meridian/internal/replica/consensus"
 	"meridian/internal/replica/handover"
+	"meridian/internal/replica/queries"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -78,6 +79,7 @@ type Replica struct {
 	delays      delays
 	trail       trail
 	recovery    recovery
+	queries     queryDoor
 	leaving     bool
 	lastAtTick  uint64 // the log's last index
 	ticks       int
@@ -103,6 +105,7 @@ type state struct {
 	now          grid.Time     // the group's steady time, as of that entry
 	wallOffset   time.Duration // the group's wall time less its steady time, as of that entry
 	hash         uint64
+	cut          uint64 // the last that the state had passed at that entry
 	checkpoint   uint64
 	writePrice   uint32
 	halted       *halted     // nil unless it has stopped for the next build
@@ -149,6 +152,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if err := r.openState(); err != nil {
 		return nil, err
 	}
+	r.queries.r, r.queries.guard = r, queries.NewGuard(w.NewLane("machine", world.Compute))
 	r.applier, r.probes = newApplier(r), newDiskProbes(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
@@ -273,6 +277,8 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.onParcels(from.NodeID, content)
 	case kind == grid.FrameAsk:
 		r.onAsk(from, content)
+	case kind == grid.FrameQueries && fromGateway:
+		r.queries.take(from, content)
 	case kind == grid.FrameLeader:
 		if l != nil && from.Group <= grid.Registry {
 			l.streamSender.onHint(from.NodeID, content)
@@ -285,6 +291,8 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.heardAsFollower(from.Group, &control.ReplicaStatus{})
 	case kind == grid.FrameSlices && !fromPeer:
 		l.streamSender.onSlices(from.NodeID, content)
+	case kind == grid.FrameQueryUse && fromPeer:
+		l.onQueryUse(content)
 	case kind == grid.FrameCalls && fromGateway:
 		l.onCalls(from.Index, content)
 	case kind == grid.FrameSubmit && fromGateway:

@@ -29,6 +29,7 @@ type result struct {
 	wallOffset time.Duration
 	verified   entryHash // the last that the log or the disk has said so of
 	logged     uint64    // the last index that the log has
+	cut        uint64
 }
 
 // A feeder follows the entries that the control lane has given to the machine lane, until they are committed and run.
@@ -154,6 +155,7 @@ func (r *Replica) onApplied(e result) (news bool) {
 		s.appliedAt = r.world.Elapsed()
 	}
 	s.applied, s.hash, s.now, s.wallOffset, g.logged = e.index, e.hash, e.now, e.wallOffset, max(g.logged, e.logged)
+	s.cut = e.cut
 	g.advance(e.verified)
 	return news
 }

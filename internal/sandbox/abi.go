@@ -20,6 +20,7 @@ const (
 	exportInitialize = "_initialize"
 	exportInbox      = "meridian1_inbox"
 	exportHandle     = "meridian1_handle"
+	exportQueries    = "meridian1_queries" // is never called: it says that the handler knows KindQuery
 )
 
 var exports = []struct {
@@ -30,6 +31,7 @@ var exports = []struct {
 	{exportInitialize, ":", true},
 	{exportInbox, ":I", false},
 	{exportHandle, "i:I", false},
+	{exportQueries, ":", true},
 }
 
 // imports are all that a guest may import, by module and name.

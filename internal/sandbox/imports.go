@@ -244,7 +244,7 @@ func (p *instance) makeCall(args []uint64, deadline int64) {
 // useToDefer is use for the one deferral that a call's handler may make.
 func (p *instance) useToDefer(price int64, bytes int) Host {
 	h := p.use(price, bytes)
-	if p.message.Kind != KindCall || p.deferred {
+	if !p.message.Kind.isAnswered() || p.deferred { // a query's host says why it may not
 		p.abort(errBadDefer)
 	}
 	p.deferred = true

@@ -37,6 +37,7 @@ type instance struct {
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
 	args        [1]uint64
+	hasQueries  bool
 	run
 	footprints footprints
 }
@@ -99,6 +100,7 @@ func newInstance(c *compiled) (*instance, error) {
 
 func (p *instance) start() (err error) {
 	p.renewHandle()
+	_, p.hasQueries = p.compiled.module.ExportedFunctions()[exportQueries]
 	for name, global := range map[string]**int64{rewrite.Fuel: &p.fuel, rewrite.Stack: &p.stack, rewrite.Credit: &p.credit, rewrite.Watch: &p.watch} {
 		if *global, err = native.Address(p.handle, p.module.ExportedGlobal(name).(api.MutableGlobal)); err != nil {
 			return err
@@ -183,6 +185,9 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 
 // deliver runs the handler, and passes on its reply.
 func (p *instance) deliver() error {
+	if p.message.Kind == KindQuery && !p.hasQueries {
+		return ErrNoQueries
+	}
 	size := encodedSize(p.message)
 	if !p.pay(priceMessage + int64(size)*priceByteIn) {
 		return ErrOutOfFuel
@@ -197,7 +202,7 @@ func (p *instance) deliver() error {
 	} else if err != nil {
 		return err
 	}
-	if p.message.Kind != KindCall || p.deferred {
+	if !p.message.Kind.isAnswered() || p.deferred {
 		return nil
 	}
 	reply, ok := p.memory.read(unpack(p.args[0]))
@@ -216,7 +221,7 @@ func (p *instance) deliver() error {
 // once did. That is not a handler's own error, which would end it.
 func lacksHandler(m *Message, err error) bool {
 	reason, rejected := err.(Reject)
-	return rejected && m.Kind != KindCall && (reason == "unknown method" || string(reason) == readable(append([]byte("unknown method "), m.Method...)))
+	return rejected && !m.Kind.isAnswered() && (reason == "unknown method" || string(reason) == readable(append([]byte("unknown method "), m.Method...)))
 }
 
 // enter calls f with p.args, and says why the run must be discarded, if it must.

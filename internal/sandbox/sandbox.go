@@ -22,7 +22,11 @@ const (
 	KindTimer                 // a timer that this service set
 	KindTimeout               // the time that this service named for a deferred reply, which it has yet to give
 	KindMigration             // an upgrade to this module, which takes effect only if the handler succeeds
+	KindQuery                 // a client's request to a handler that only reads
 )
+
+// isAnswered reports whether the handler's result goes to a caller.
+func (k Kind) isAnswered() bool { return k == KindCall || k == KindQuery }
 
 // Status says how a call ended.
 type Status uint8
@@ -70,7 +74,7 @@ type Host interface {
 	// on the clock of Message.Now, or 0 for none. A call to OutsideAddress
 	// is a request to a web server, and its method is the request's head.
 	Call(address, method, body, onOutcome, context []byte, deadline int64) error
-	// Reply answers the current call. Run uses it once, last, for a call whose
+	// Reply answers the current call. Run uses it once, last, for a query, or a call whose
 	// handler has not deferred. Only a call's handler can defer, and only once.
 	Reply(body []byte) error
 	Defer() (ticket uint64, err error)
@@ -138,6 +142,9 @@ var (
 type Reject string
 
 func (r Reject) Error() string { return string(r) }
+
+// ErrNoQueries rejects a query to a module that doesn't know that kind of message.
+const ErrNoQueries Reject = "the service has no queries"
 
 // ErrInvalidModule is wrapped by the errors of Check and Load that are the
 // module's fault. Any other error is this machine's.

@@ -80,14 +80,19 @@ func (g *Grid) runCall(s *service, from caller, method string, body []byte, a an
 		return err
 	})
 	if err != nil {
-		text := err.Error()
-		if !errors.Is(err, errTrap) {
-			text = reason(text)
-		} else if errors.Is(err, errPanic) && from.tenant != s.tenant { // those stay within its tenant
-			text = "trap: unreachable"
-		}
+		text := rejection(err, s, from)
 		g.queue = append(g.queue, func() { a(sdk.Rejected, []byte(text)) })
 	}
+}
+
+// rejection is what a caller is told of a handler's error.
+func rejection(err error, s *service, from caller) string {
+	if !errors.Is(err, errTrap) {
+		return reason(err.Error())
+	} else if errors.Is(err, errPanic) && from.tenant != s.tenant { // its words stay within its tenant
+		return "trap: unreachable"
+	}
+	return err.Error()
 }
 
 func (g *Grid) runOutcome(s *service, callee caller, method string, o sdk.Outcome, response sdk.Response) {

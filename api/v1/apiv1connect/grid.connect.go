@@ -35,6 +35,8 @@ const (
 const (
 	// GridCallProcedure is the fully-qualified name of the Grid's Call RPC.
 	GridCallProcedure = "/meridian.v1.Grid/Call"
+	// GridQueryProcedure is the fully-qualified name of the Grid's Query RPC.
+	GridQueryProcedure = "/meridian.v1.Grid/Query"
 	// GridWhereProcedure is the fully-qualified name of the Grid's Where RPC.
 	GridWhereProcedure = "/meridian.v1.Grid/Where"
 	// GridDeployProcedure is the fully-qualified name of the Grid's Deploy RPC.
@@ -139,6 +141,8 @@ const (
 type GridClient interface {
 	// Call runs a method of a service. Role: call.
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
+	// Query runs a read-only handler on one replica. It sees every call that was confirmed before it. Role: call.
+	Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
 	// Deploy creates services, all or none, and returns when they can be called, from every group that is up. Role: deploy.
@@ -259,6 +263,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+GridCallProcedure,
 			connect.WithSchema(gridMethods.ByName("Call")),
+			connect.WithClientOptions(opts...),
+		),
+		query: connect.NewClient[v1.QueryRequest, v1.QueryResponse](
+			httpClient,
+			baseURL+GridQueryProcedure,
+			connect.WithSchema(gridMethods.ByName("Query")),
 			connect.WithClientOptions(opts...),
 		),
 		where: connect.NewClient[v1.WhereRequest, v1.WhereResponse](
@@ -561,6 +571,7 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 // gridClient implements GridClient.
 type gridClient struct {
 	call            *connect.Client[v1.CallRequest, v1.CallResponse]
+	query           *connect.Client[v1.QueryRequest, v1.QueryResponse]
 	where           *connect.Client[v1.WhereRequest, v1.WhereResponse]
 	deploy          *connect.Client[v1.DeployRequest, v1.DeployResponse]
 	upgrade         *connect.Client[v1.UpgradeRequest, v1.UpgradeResponse]
@@ -615,6 +626,11 @@ type gridClient struct {
 // Call calls meridian.v1.Grid.Call.
 func (c *gridClient) Call(ctx context.Context, req *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error) {
 	return c.call.CallUnary(ctx, req)
+}
+
+// Query calls meridian.v1.Grid.Query.
+func (c *gridClient) Query(ctx context.Context, req *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error) {
+	return c.query.CallUnary(ctx, req)
 }
 
 // Where calls meridian.v1.Grid.Where.
@@ -866,6 +882,8 @@ func (c *gridClient) Audit(ctx context.Context, req *connect.Request[v1.AuditReq
 type GridHandler interface {
 	// Call runs a method of a service. Role: call.
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
+	// Query runs a read-only handler on one replica. It sees every call that was confirmed before it. Role: call.
+	Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
 	// Deploy creates services, all or none, and returns when they can be called, from every group that is up. Role: deploy.
@@ -982,6 +1000,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		GridCallProcedure,
 		svc.Call,
 		connect.WithSchema(gridMethods.ByName("Call")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridQueryHandler := connect.NewUnaryHandler(
+		GridQueryProcedure,
+		svc.Query,
+		connect.WithSchema(gridMethods.ByName("Query")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gridWhereHandler := connect.NewUnaryHandler(
@@ -1282,6 +1306,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		switch r.URL.Path {
 		case GridCallProcedure:
 			gridCallHandler.ServeHTTP(w, r)
+		case GridQueryProcedure:
+			gridQueryHandler.ServeHTTP(w, r)
 		case GridWhereProcedure:
 			gridWhereHandler.ServeHTTP(w, r)
 		case GridDeployProcedure:
@@ -1391,6 +1417,10 @@ type UnimplementedGridHandler struct{}
 
 func (UnimplementedGridHandler) Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Call is not implemented"))
+}
+
+func (UnimplementedGridHandler) Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Query is not implemented"))
 }
 
 func (UnimplementedGridHandler) Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error) {

@@ -12,6 +12,7 @@ import (
 
 var service = sdk.Service{
 	Calls:    sdk.Calls{"add": add, "list": list, "checkout": checkout},
+	Queries:  sdk.Queries{"list": list},
 	Outcomes: sdk.Outcomes{"reserved": reserved, "paid": paid},
 	Timers:   sdk.Timers{"abandon": abandon, "charge": charge},
 }

@@ -8,7 +8,10 @@ import (
 	"meridian/sdk"
 )
 
-var service = sdk.Service{Calls: sdk.Calls{"add": add, "take": take}}
+var service = sdk.Service{
+	Calls:   sdk.Calls{"add": add, "take": take},
+	Queries: sdk.Queries{"left": left},
+}
 
 func init() { sdk.Serve(service) }
 func main() {}
@@ -23,6 +26,13 @@ func add(c *sdk.Context, body []byte) ([]byte, error) {
 }
 
 func take(c *sdk.Context, _ []byte) ([]byte, error) { return change(c, -1) }
+
+func left(c *sdk.Context, _ []byte) ([]byte, error) {
+	if stored, ok := c.Get("left"); ok {
+		return stored, nil
+	}
+	return []byte("0"), nil
+}
 
 func change(c *sdk.Context, by int64) ([]byte, error) {
 	stored, _ := c.Get("left")

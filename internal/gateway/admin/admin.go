@@ -38,6 +38,7 @@ import (
 // Roles gives the least role for each procedure. One that is missing here is allowed to nobody. See tenantRoles too.
 var Roles = map[string]token.Role{
 	apiv1connect.GridCallProcedure:  token.Call,
+	apiv1connect.GridQueryProcedure: token.Call,
 	apiv1connect.GridWhereProcedure: token.Any,
 
 	apiv1connect.GridListServicesProcedure: token.View,

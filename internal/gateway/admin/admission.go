@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"meridian/api/v1/apiv1connect"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/statemachine/registry/request"
@@ -41,7 +40,7 @@ func onBehalf(ctx context.Context, q *control.Question, timeout time.Duration) *
 // Admit waits for a request's turn. That ends when done has been called and the router has let go of all that the request
 // has given it, so a client gains nothing by hanging up.
 func (s *Server) Admit(ctx context.Context, procedure string) (_ context.Context, done func(), _ error) {
-	if procedure == apiv1connect.GridCallProcedure || accountOf(ctx) == "" { // calls have the router's own admission
+	if RunsHandler(procedure) || accountOf(ctx) == "" { // calls have the router's own admission
 		return ctx, func() {}, nil
 	}
 	patient, cancel := context.WithTimeout(ctx, turnWait)

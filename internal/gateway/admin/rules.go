@@ -9,6 +9,7 @@ import (
 // Any other is for operators alone, whatever Roles says. Before adding one, make it go by privacy.go, and try it in e2e/tenants_test.go.
 var tenantRoles = map[string]token.Role{
 	apiv1connect.GridCallProcedure:  token.Call,
+	apiv1connect.GridQueryProcedure: token.Call,
 	apiv1connect.GridWhereProcedure: token.Any,
 
 	apiv1connect.GridListServicesProcedure: token.View,
@@ -53,4 +54,9 @@ func ruleOf(procedure string, role token.Role) token.Rule {
 		return token.Rule{Role: role, OfTenant: ofTenant}
 	}
 	return token.Needs(token.Operate)
+}
+
+// RunsHandler reports whether a procedure is a call or a query, which the gateway serves itself.
+func RunsHandler(procedure string) bool {
+	return procedure == apiv1connect.GridCallProcedure || procedure == apiv1connect.GridQueryProcedure
 }

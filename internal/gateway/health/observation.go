@@ -103,6 +103,7 @@ func describeReplica(index uint32, h *control.Health) *apiv1.ReplicaStatus {
 		Index: index, Role: h.Role, Ready: h.Ready, WaitingFor: h.WaitingFor,
 		Term: h.Term, Commit: h.Commit, Applied: h.Applied, Checkpoint: h.Checkpoint,
 		LogBytes: h.LogBytes, FreeBytes: h.FreeBytes, LastRepair: h.LastRepair, Zone: h.Zone, LeaderZone: h.LeaderZone,
+		QueriesPerSecond: h.QueriesPerSecond,
 	}
 }
 

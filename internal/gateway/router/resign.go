@@ -8,7 +8,12 @@ import (
 
 // Resign gives every open call back to its caller, and every later one at once, so that they can be sent through another
 // gateway. See Outcome.Returned.
-func (r *Router) Resign() { r.do(r.tracker.resign) }
+func (r *Router) Resign() {
+	r.do(func() {
+		r.tracker.resign()
+		r.querier.resign()
+	})
+}
 
 func (t *tracker) resign() {
 	t.resigned = true

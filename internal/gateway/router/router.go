@@ -66,6 +66,7 @@ type Router struct {
 	resolver *resolver
 	admitter *admitter
 	tracker  *tracker
+	querier  *querier
 
 	standIn           func(*control.Question) *control.Report
 	instructed        func(from grid.GroupID, instructions []byte)
@@ -87,6 +88,7 @@ func New(cfg Config, w world.World) *Router {
 	r.resolver = &resolver{env: e, links: r.links, asker: r.asker, byAddress: map[string]*service{}, classes: map[string]*class{}, byID: map[grid.ServiceID]*service{}}
 	r.admitter = &admitter{limits: e.limits, tenants: map[string]*tenant{}}
 	r.tracker = &tracker{claims: claims{}, env: e, links: r.links, asker: r.asker, resolver: r.resolver, admitter: r.admitter, attempt: grid.AttemptID(w.Random())}
+	r.querier = &querier{env: e, links: r.links, resolver: r.resolver, tracker: r.tracker}
 	r.resolver.listener, r.tracker.timers.grain = r.tracker, r.limits.TickEvery.Get()
 	r.counts.unleased.Store(cfg.Lease > 0)
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
@@ -159,6 +161,9 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			r.tracker.paceBy(g, r.tracker.takeAnswers(g, content))
 		case grid.FrameInstructions:
 			r.takeInstructions(g, content)
+		case grid.FrameResults:
+			r.querier.takeResults(g, from.Index, by, content)
+			return // it doesn't show that the sender still leads
 		case grid.FrameResponse:
 			r.asker.takeResponse(from.Group, content)
 		}
@@ -201,11 +206,11 @@ func (r *Router) run(f func()) {
 		r.lease.apply()
 	}
 	f()
-	if !r.flushing && (len(r.tracker.filled) > 0 || r.tracker.erasWanted || r.resolver.mayLookUp()) {
+	if !r.flushing && (len(r.tracker.filled)+len(r.querier.unsent) > 0 || r.tracker.erasWanted || r.resolver.mayLookUp()) {
 		r.flushing = true
 		r.do(r.flush)
 	}
-	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting) > 0 {
+	if !r.ticking && len(r.tracker.active)+len(r.asker.waiting)+len(r.querier.all) > 0 {
 		r.ticking = true
 		r.after(r.limits.TickEvery.Use(), r.tick)
 	}
@@ -216,6 +221,7 @@ func (r *Router) flush() {
 	r.resolver.startLookups()
 	r.tracker.askForEras()
 	r.tracker.sendFrames()
+	r.querier.flush()
 }
 
 // tick is the only timer that work needs, however much there is.
@@ -227,6 +233,7 @@ func (r *Router) tick() {
 	r.sampleQueues()
 	r.tracker.tend()
 	r.asker.tend()
+	r.querier.tend()
 	for _, g := range r.links.ordered {
 		r.tracker.takeTurns(g)
 		r.links.tend(g)

@@ -43,6 +43,7 @@ type Local struct {
 	Budget    Budget
 	Router    Router
 	Sender    Sender
+	Queries   Queries
 }
 
 // Default returns the limits that a real grid runs with.

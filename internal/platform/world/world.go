@@ -30,6 +30,8 @@ const (
 	Sync
 	// Probe functions wait for a small write to reach the disk, only to see that it does.
 	Probe
+	// Query functions keep a core busy too, but nothing gives way to them.
+	Query
 	// Background functions take long, and nothing urgent waits for them.
 	Background
 )

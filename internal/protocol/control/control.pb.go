@@ -231,7 +231,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3422,7 +3422,9 @@ type Observations struct {
 	// What keys the services' random bytes from now on. The registry makes its keys for deeds from it.
 	Secret []byte `protobuf:"bytes,362,opt,name=secret,proto3" json:"secret,omitempty"`
 	// How many shards the leader can run side by side. 0 is like 1.
-	Cores         uint32 `protobuf:"varint,370,opt,name=cores,proto3" json:"cores,omitempty"`
+	Cores uint32 `protobuf:"varint,370,opt,name=cores,proto3" json:"cores,omitempty"`
+	// What the replicas have spent on queries since the last such figures.
+	QueryUses     []*QueryUse `protobuf:"bytes,670,rep,name=query_uses,json=queryUses,proto3" json:"query_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3660,6 +3662,66 @@ func (x *Observations) GetCores() uint32 {
 	return 0
 }
 
+func (x *Observations) GetQueryUses() []*QueryUse {
+	if x != nil {
+		return x.QueryUses
+	}
+	return nil
+}
+
+// A QueryUse is the fuel that has gone on the queries to a tenant's services. Only tenants with a quota of CPU are counted.
+type QueryUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Fuel          int64                  `protobuf:"varint,2,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryUse) Reset() {
+	*x = QueryUse{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryUse) ProtoMessage() {}
+
+func (x *QueryUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryUse.ProtoReflect.Descriptor instead.
+func (*QueryUse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *QueryUse) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QueryUse) GetFuel() int64 {
+	if x != nil {
+		return x.Fuel
+	}
+	return 0
+}
+
 // Overtime is time that a service has taken beyond what it was charged.
 type Overtime struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3674,7 +3736,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3748,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3761,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3743,7 +3805,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3817,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3830,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3857,7 +3919,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3931,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3944,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaStatus) GetRoomPercent() uint32 {
@@ -4179,7 +4241,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4253,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4266,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4256,7 +4318,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4330,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4343,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4338,7 +4400,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4412,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4425,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4405,7 +4467,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4479,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4492,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4460,7 +4522,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4534,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4547,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4536,7 +4598,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4610,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4623,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4844,7 +4906,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4918,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4931,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Asker) GetAccount() string {
@@ -4903,7 +4965,7 @@ type EraQuestion struct {
 
 func (x *EraQuestion) Reset() {
 	*x = EraQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +4977,7 @@ func (x *EraQuestion) String() string {
 func (*EraQuestion) ProtoMessage() {}
 
 func (x *EraQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +4990,7 @@ func (x *EraQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
 func (*EraQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EraQuestion) GetServices() []uint32 {
@@ -4950,7 +5012,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5024,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5037,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Eras) GetEras() []uint64 {
@@ -5010,7 +5072,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5084,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5097,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5062,7 +5124,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5136,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5149,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5116,7 +5178,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5190,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5203,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5177,7 +5239,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5189,7 +5251,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5264,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5253,7 +5315,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5327,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5340,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5367,7 +5429,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5441,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5454,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5414,7 +5476,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5488,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5501,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5477,7 +5539,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5489,7 +5551,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5502,7 +5564,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5556,7 +5618,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5568,7 +5630,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5581,7 +5643,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5604,7 +5666,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5678,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5691,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5670,7 +5732,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5744,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5757,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5722,7 +5784,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5734,7 +5796,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5747,7 +5809,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5775,7 +5837,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5787,7 +5849,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5800,7 +5862,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5831,7 +5893,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5843,7 +5905,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5856,7 +5918,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -5915,7 +5977,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5927,7 +5989,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5940,7 +6002,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6003,7 +6065,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6077,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6090,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Report) GetError() string {
@@ -6144,38 +6206,40 @@ func (x *Report) GetEras() *Eras {
 }
 
 type Health struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Zone          string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
-	LeaderZone    string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
-	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
-	WaitingFor    string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty if all is well
-	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                            // caught up, voting, and in touch with a leader
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	LogBytes      int64                  `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                         // those that hold anything
-	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
-	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
-	Life          uint64                 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`                             // a random number, which is new at each start
-	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
-	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately probed it
-	GatewayWaits  []*LongWait            `protobuf:"bytes,33,rep,name=gateway_waits,json=gatewayWaits,proto3" json:"gateway_waits,omitempty"`       // that those gateways have told of, if it leads
-	GroupTime     int64                  `protobuf:"varint,32,opt,name=group_time,json=groupTime,proto3" json:"group_time,omitempty"`               // the group's wall time, if it leads and knows that
-	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
-	CatchUpBytes  int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
-	CatchUpSender uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
-	Slow          []*SlowReplica         `protobuf:"bytes,110,rep,name=slow,proto3" json:"slow,omitempty"`                                          // as a leader finds them
-	GaveWay       *SlowReplica           `protobuf:"bytes,111,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`                     // itself, when it last gave up the lead for being slow
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Queries          uint64                 `protobuf:"varint,670,opt,name=queries,proto3" json:"queries,omitempty"` // that it has answered since it was opened
+	QueriesPerSecond float64                `protobuf:"fixed64,671,opt,name=queries_per_second,json=queriesPerSecond,proto3" json:"queries_per_second,omitempty"`
+	Zone             string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
+	LeaderZone       string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	Role             string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
+	WaitingFor       string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty if all is well
+	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                            // caught up, voting, and in touch with a leader
+	Term             uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Commit           uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied          uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	Checkpoint       uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	LogBytes         int64                  `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	FreeBytes        int64                  `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Streams          []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                         // those that hold anything
+	LastRepair       string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
+	Live             []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
+	Life             uint64                 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`                             // a random number, which is new at each start
+	Clock            *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
+	GatewayClocks    []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately probed it
+	GatewayWaits     []*LongWait            `protobuf:"bytes,33,rep,name=gateway_waits,json=gatewayWaits,proto3" json:"gateway_waits,omitempty"`       // that those gateways have told of, if it leads
+	GroupTime        int64                  `protobuf:"varint,32,opt,name=group_time,json=groupTime,proto3" json:"group_time,omitempty"`               // the group's wall time, if it leads and knows that
+	StalledNanos     int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
+	CatchUpBytes     int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
+	CatchUpSender    uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
+	Slow             []*SlowReplica         `protobuf:"bytes,110,rep,name=slow,proto3" json:"slow,omitempty"`                                          // as a leader finds them
+	GaveWay          *SlowReplica           `protobuf:"bytes,111,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`                     // itself, when it last gave up the lead for being slow
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6251,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6264,21 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Health) GetQueries() uint64 {
+	if x != nil {
+		return x.Queries
+	}
+	return 0
+}
+
+func (x *Health) GetQueriesPerSecond() float64 {
+	if x != nil {
+		return x.QueriesPerSecond
+	}
+	return 0
 }
 
 func (x *Health) GetZone() string {
@@ -6386,7 +6464,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6398,7 +6476,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6411,7 +6489,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6466,7 +6544,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6478,7 +6556,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6491,7 +6569,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6520,7 +6598,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6610,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6545,7 +6623,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6616,7 +6694,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6706,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6719,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6867,7 +6945,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6879,7 +6957,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6892,7 +6970,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -6937,7 +7015,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7027,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7040,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7019,7 +7097,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7031,7 +7109,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7044,7 +7122,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7123,7 +7201,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7135,7 +7213,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7148,7 +7226,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7191,7 +7269,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7203,7 +7281,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7216,7 +7294,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7253,7 +7331,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7265,7 +7343,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7278,7 +7356,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7321,7 +7399,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7333,7 +7411,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7346,7 +7424,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7382,7 +7460,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7394,7 +7472,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7407,7 +7485,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7445,7 +7523,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7457,7 +7535,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7470,7 +7548,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7533,7 +7611,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7545,7 +7623,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7558,7 +7636,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7692,7 +7770,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7704,7 +7782,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7717,7 +7795,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7796,7 +7874,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7808,7 +7886,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7821,7 +7899,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -7870,7 +7948,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7882,7 +7960,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7895,7 +7973,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8158,7 +8236,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xfa\a\n" +
+	"\x06STAGED\x10\xac\x02\"\xb6\b\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8196,10 +8274,15 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rverified_hash\x18\x10 \x01(\x06R\fverifiedHash\x12 \n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x01R\bslowdown\x88\x01\x01\x12\x17\n" +
 	"\x06secret\x18\xea\x02 \x01(\fR\x06secret\x12\x15\n" +
-	"\x05cores\x18\xf2\x02 \x01(\rR\x05coresB\a\n" +
+	"\x05cores\x18\xf2\x02 \x01(\rR\x05cores\x12:\n" +
+	"\n" +
+	"query_uses\x18\x9e\x05 \x03(\v2\x1a.meridian.control.QueryUseR\tqueryUsesB\a\n" +
 	"\x05_wallB\v\n" +
 	"\t_slowdownJ\x06\b\xad\x02\x10\xae\x02J\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"J\x04\b\x15\x10\x16J\x04\bG\x10H\"u\n" +
+	"J\x04\b\x15\x10\x16J\x04\bG\x10H\"6\n" +
+	"\bQueryUse\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04fuel\x18\x02 \x01(\x03R\x04fuel\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x16\n" +
@@ -8437,8 +8520,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
 	"inspection\x12-\n" +
 	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\x12+\n" +
-	"\x04eras\x18\xaf\x03 \x01(\v2\x16.meridian.control.ErasR\x04eras\"\xe0\x06\n" +
-	"\x06Health\x12\x13\n" +
+	"\x04eras\x18\xaf\x03 \x01(\v2\x16.meridian.control.ErasR\x04eras\"\xaa\a\n" +
+	"\x06Health\x12\x19\n" +
+	"\aqueries\x18\x9e\x05 \x01(\x04R\aqueries\x12-\n" +
+	"\x12queries_per_second\x18\x9f\x05 \x01(\x01R\x10queriesPerSecond\x12\x13\n" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
 	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
 	"leaderZone\x12\x12\n" +
@@ -8644,7 +8729,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -8689,60 +8774,61 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Failed)(nil),                 // 40: meridian.control.Failed
 	(*Progress)(nil),               // 41: meridian.control.Progress
 	(*Observations)(nil),           // 42: meridian.control.Observations
-	(*Overtime)(nil),               // 43: meridian.control.Overtime
-	(*DiskCredit)(nil),             // 44: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),          // 45: meridian.control.ReplicaStatus
-	(*Delay)(nil),                  // 46: meridian.control.Delay
-	(*Ping)(nil),                   // 47: meridian.control.Ping
-	(*SlowReplica)(nil),            // 48: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 49: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 50: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 51: meridian.control.Question
-	(*Asker)(nil),                  // 52: meridian.control.Asker
-	(*EraQuestion)(nil),            // 53: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 54: meridian.control.Eras
-	(*FateQuestion)(nil),           // 55: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 56: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 57: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 58: meridian.control.LogPage
-	(*LogRecord)(nil),              // 59: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 60: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 61: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 62: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 63: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 64: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 65: meridian.control.Timeline
-	(*Addresses)(nil),              // 66: meridian.control.Addresses
-	(*HandOver)(nil),               // 67: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 68: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 69: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 70: meridian.control.Report
-	(*Health)(nil),                 // 71: meridian.control.Health
-	(*Clock)(nil),                  // 72: meridian.control.Clock
-	(*GatewayClock)(nil),           // 73: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 74: meridian.control.Backlog
-	(*Load)(nil),                   // 75: meridian.control.Load
-	(*Leading)(nil),                // 76: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 77: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 78: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 79: meridian.control.LongWait
-	(*Pool)(nil),                   // 80: meridian.control.Pool
-	(*Refused)(nil),                // 81: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 82: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 83: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 84: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 85: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 86: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 87: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 88: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 89: meridian.v1.Class
-	(*v1.Exported)(nil),            // 90: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 91: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 92: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 93: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 94: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 95: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 96: meridian.v1.InstanceLoad
+	(*QueryUse)(nil),               // 43: meridian.control.QueryUse
+	(*Overtime)(nil),               // 44: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 45: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 46: meridian.control.ReplicaStatus
+	(*Delay)(nil),                  // 47: meridian.control.Delay
+	(*Ping)(nil),                   // 48: meridian.control.Ping
+	(*SlowReplica)(nil),            // 49: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 50: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 51: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 52: meridian.control.Question
+	(*Asker)(nil),                  // 53: meridian.control.Asker
+	(*EraQuestion)(nil),            // 54: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 55: meridian.control.Eras
+	(*FateQuestion)(nil),           // 56: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 57: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 58: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 59: meridian.control.LogPage
+	(*LogRecord)(nil),              // 60: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 61: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 62: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 63: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 64: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 65: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 66: meridian.control.Timeline
+	(*Addresses)(nil),              // 67: meridian.control.Addresses
+	(*HandOver)(nil),               // 68: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 71: meridian.control.Report
+	(*Health)(nil),                 // 72: meridian.control.Health
+	(*Clock)(nil),                  // 73: meridian.control.Clock
+	(*GatewayClock)(nil),           // 74: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 75: meridian.control.Backlog
+	(*Load)(nil),                   // 76: meridian.control.Load
+	(*Leading)(nil),                // 77: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 78: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 79: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 80: meridian.control.LongWait
+	(*Pool)(nil),                   // 81: meridian.control.Pool
+	(*Refused)(nil),                // 82: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 83: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 84: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 85: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 86: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 87: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 88: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 89: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 90: meridian.v1.Class
+	(*v1.Exported)(nil),            // 91: meridian.v1.Exported
+	(*v1.ClassMigration)(nil),      // 92: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8778,86 +8864,87 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	89,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	90,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	90,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	91,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	91,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	92,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
 	34,  // 43: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	2,   // 44: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
 	41,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	44,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	43,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	41,  // 48: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	44,  // 49: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	46,  // 50: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	47,  // 51: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	50,  // 52: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	49,  // 53: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	46,  // 54: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	66,  // 55: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	67,  // 56: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	68,  // 57: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	69,  // 58: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	92,  // 59: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	63,  // 60: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	64,  // 61: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	60,  // 62: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	57,  // 63: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	56,  // 64: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	55,  // 65: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	53,  // 66: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	52,  // 67: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 68: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	87,  // 69: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	93,  // 70: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	62,  // 71: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 72: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 73: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	71,  // 74: meridian.control.Report.health:type_name -> meridian.control.Health
-	75,  // 75: meridian.control.Report.load:type_name -> meridian.control.Load
-	86,  // 76: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	94,  // 77: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	65,  // 78: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	61,  // 79: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	58,  // 80: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	95,  // 81: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 82: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	54,  // 83: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	74,  // 84: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	72,  // 85: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	73,  // 86: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	79,  // 87: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	48,  // 88: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	48,  // 89: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	79,  // 90: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	72,  // 91: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	85,  // 92: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	84,  // 93: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	82,  // 94: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	83,  // 95: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	80,  // 96: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	80,  // 97: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	80,  // 98: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	81,  // 99: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	79,  // 100: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	78,  // 101: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	77,  // 102: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	76,  // 103: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 104: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	88,  // 105: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 106: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	96,  // 107: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	45,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	44,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	43,  // 48: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
+	41,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	45,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	47,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	72,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	76,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	75,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	73,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	74,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	80,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	80,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	73,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	86,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	85,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	83,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	84,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	81,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	81,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	81,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	82,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	80,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	79,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	78,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	77,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	89,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8903,8 +8990,8 @@ func file_internal_protocol_control_control_proto_init() {
 	}
 	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[39].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[45].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -8921,17 +9008,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Fate)(nil),
 		(*Question_Eras)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[53].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[62].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[69].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   83,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

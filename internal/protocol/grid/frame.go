@@ -49,6 +49,13 @@ const (
 	FrameStillOverloaded
 )
 
+// Frames for queries: see query.go.
+const (
+	FrameQueries  FrameKind = 13 // from a gateway to any replica
+	FrameResults  FrameKind = 14 // back
+	FrameQueryUse FrameKind = 31 // to a leader: the fuel that a follower has spent on a tenant's queries
+)
+
 // FrameInstructions holds outside.Instructions for a gateway.
 const FrameInstructions FrameKind = 15
 

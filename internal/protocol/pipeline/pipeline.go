@@ -34,6 +34,8 @@ const (
 	EraQuestionsHeader = "Meridian-Era-Questions"
 	// DoubtsHeader is there if it takes calls that are marked as in doubt.
 	DoubtsHeader = "Meridian-Doubts"
+	// QueriesHeader is there if it takes queries.
+	QueriesHeader = "Meridian-Queries"
 	// RateHeader is there if the token has a rate, and gives it. Pings don't count toward that rate.
 	RateHeader = "Meridian-Rate"
 	// Heartbeat is the longest that a gateway stays silent.
@@ -52,6 +54,7 @@ const (
 
 	hasEra        = 1 << TagBits // is added to the tag of a record in which an era follows the tag
 	inDoubt       = 2 << TagBits // is added to the tag of a call that is
+	isQuery       = 4 << TagBits // is added to the tag of one
 	headerBytes   = 8
 	frameBytes    = 128 << 10                        // at which a frame is closed
 	maxFrameBytes = frameBytes + 2*grid.MaxBodyBytes // so a call that is a little too large gets an answer
@@ -80,6 +83,7 @@ type Call struct {
 	Era      grid.Era // that the service had last given it when the call was first sent, or 0
 
 	InDoubt bool // an earlier attempt may have run, so a refusal would tell the client nothing
+	Query   bool // it is for a read-only handler, and only its address, method, timeout and body count
 }
 
 // IsAck reports whether c is no call, but only acknowledges the outcomes up to its own number. It has no method and no
@@ -120,6 +124,9 @@ func (c *Call) Append(b []byte) []byte {
 	if c.InDoubt {
 		tag |= inDoubt
 	}
+	if c.Query {
+		tag |= isQuery
+	}
 	b = appendTag(b, tag, c.UsesEras, c.Era)
 	b = wire.Bytes(wire.Bytes(wire.Bytes(b, c.Address), c.Method), c.Session)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Number), c.Received), c.FirstSent), c.Timeout)
@@ -129,7 +136,7 @@ func (c *Call) Append(b []byte) []byte {
 // Read takes the next Call from r.
 func (c *Call) Read(r *wire.Reader) {
 	c.Tag, c.UsesEras, c.Era = readTag(r)
-	c.Tag, c.InDoubt = c.Tag&^inDoubt, c.Tag&inDoubt != 0
+	c.Tag, c.InDoubt, c.Query = c.Tag&^(inDoubt|isQuery), c.Tag&inDoubt != 0, c.Tag&isQuery != 0
 	c.Address, c.Method, c.Session = r.Bytes(), r.Bytes(), r.Bytes()
 	c.Number, c.Received, c.FirstSent, c.Timeout = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	c.Patience, c.Deadline, c.Body = r.Uint(), r.Uint(), r.Bytes()

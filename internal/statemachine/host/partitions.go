@@ -19,7 +19,7 @@ import (
 // A partition of a class is an ordinary service, each of whose handlers runs for one instance. Package instances divides its data.
 // Its sessions, its order of calls and its moves know nothing of instances. Its timers, tickets and unanswered calls each name theirs.
 
-const errNoInstance sandbox.Reject = "this is a partition of a class: call one of its instances, as CLASS@KEY"
+const errNoInstance = instances.ErrNoInstance
 
 // Partition implements sessions.Service.
 func (s *service) Partition() bool { return s.partition }
@@ -52,6 +52,7 @@ func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 	t.scoped = true
 	return w.instance.Begin(instances.Run{
 		Key: t.instance, Code: code, Upgrade: t.upgrade, Timer: t.timer, Effects: w.executor.Staged(), Limits: w.limits,
+		OnlyMigrates: t.source == fromClients && string(t.message.Method) == grid.MethodMigrate,
 	})
 }
 

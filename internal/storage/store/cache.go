@@ -30,6 +30,7 @@ type cache struct {
 	uncached     map[SpaceID]*uncached
 	tracked      []Tracked
 	dropped      *recentDrops // or nil
+	view         *View        // or nil
 	dirty        *generation
 	frozen       *generation // nil unless a checkpoint is running
 	summaryBytes int         // of the summaries that have not been replaced
@@ -155,6 +156,9 @@ func (c *cache) mustDelete(p place, sp SpaceID) bool {
 
 // write changes a key. If it wasn't found, isNew says that the disk is known to lack it. The digest may be 0.
 func (c *cache) write(p place, sp SpaceID, key, value []byte, digest uint64, absent, isNew bool) {
+	if c.view != nil {
+		c.view.keep(p, sp, key)
+	}
 	g := c.dirty
 	var position uint32
 	cached, usedIn, listed := p.record != nil, uint8(0), p.address

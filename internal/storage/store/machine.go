@@ -153,6 +153,7 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 // Drop deletes a space, which must never be used again, and stops any ingest into it.
 // The disk keeps the space until the next checkpoint, so that a restart can replay against it.
 func (s *Store) Drop(sp SpaceID) {
+	s.breakView(sp)
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
 	s.warm.drop(sp)

@@ -29,6 +29,7 @@ func (s *Store) DropRanges(sp SpaceID, ranges []Range) {
 	if s.rangeDrops == nil {
 		s.rangeDrops = map[SpaceID][]Range{}
 	}
+	s.breakView(sp)
 	s.rangeDrops[sp] = ranges
 }
 

@@ -126,7 +126,11 @@ func (t *traffic) send(session *client.Session, f *flight) {
 	}
 	method, body := t.checker.Send(&f.Flight)
 	f.late = t.now() - f.Due
-	session.GoBy(deadline, t.plan.Services[f.Door()].AddressOf(f.DoorInstance()), method, body, f.land)
+	if address := t.plan.Services[f.Door()].AddressOf(f.DoorInstance()); f.Query {
+		t.client.GoQuery(address, method, body, f.land)
+	} else {
+		session.GoBy(deadline, address, method, body, f.land)
+	}
 }
 
 func (t *traffic) land(f *flight, reply client.Reply, err error) {

@@ -73,6 +73,10 @@ func (c *Checker) Send(f *Flight) (method string, body []byte) {
 		c.encode(f, first)
 		f.body = append(f.body, f.step...)
 	}
+	if f.Query {
+		c.ledgers[f.Calls[0].Callee].sendQuery(&f.calls[0], f.Calls[0].Instance, f.Calls[0].Keys[0])
+		return testservice.MethodQuery, f.room
+	}
 	for i := range f.calls {
 		c.ledgers[f.Calls[i].Callee].send(&f.calls[i], f.line(i))
 	}
@@ -112,6 +116,10 @@ func (f *Flight) line(i int) lineID {
 
 // Replied checks the reply to f.
 func (c *Checker) Replied(f *Flight, reply []byte) Tally {
+	if f.Query {
+		c.queried(f, reply)
+		return c.land(f, "the reply is malformed")
+	}
 	if f.Caller == workload.Client {
 		c.follow(f, 0, testservice.Result{Body: reply})
 		return c.land(f, "the reply is malformed")

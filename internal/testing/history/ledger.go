@@ -10,13 +10,14 @@ import (
 
 // A call is what has to be remembered until its answer comes.
 type call struct {
-	sum    uint64 // of its body
-	floor  uint64 // the highest position that its callee had answered from when it was sent
-	rank   uint64 // rises with the order in which its line's calls were made
-	line   *line
-	callee *witness
-	era    uint32
-	fate   fate
+	sum     uint64 // of its body
+	floor   uint64 // the highest position that its callee had answered from when it was sent
+	rank    uint64 // rises with the order in which its line's calls were made
+	written uint64 // for a query: the version of its key that had been answered by then
+	line    *line
+	callee  *witness
+	era     uint32
+	fate    fate
 }
 
 type fate uint8
@@ -45,6 +46,7 @@ type ledger struct {
 // A witness is what has been seen of one history.
 type witness struct {
 	highest  uint64   // position
+	shown    uint64   // the highest that a query has told
 	recent   uint64   // bit i is set if position highest-i has been seen
 	versions []uint64 // of this generator's own keys, as of the writes that were answered
 }
@@ -74,7 +76,7 @@ func (l *ledger) send(c *call, id lineID) {
 	defer l.mu.Unlock()
 	l.sent++
 	c.callee = l.witness(id.to)
-	c.floor, c.rank = c.callee.highest, l.sent
+	c.floor, c.rank = c.callee.reached(), l.sent
 	if c.line = l.lines[id]; c.line == nil {
 		if l.lines == nil {
 			l.lines = map[lineID]*line{}
@@ -142,6 +144,10 @@ func (l *ledger) checkRead(w *witness, instance int32, key uint32, r testservice
 
 // drop ends a call that has no receipt.
 func (l *ledger) drop(c *call, fate fate) {
+	if c.line == nil { // a query
+		c.fate = fate
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if fate == rejected {

@@ -16,6 +16,7 @@ type service struct {
 	address   string
 	born      grid.GroupID
 	confirmed uint64   // the highest line that a client's reply has quoted
+	shown     uint64   // the same, for a query
 	era       grid.Era // the last that a client was given
 	edition   uint8    // the last that was ordered
 	doomed    bool     // its deletion has been ordered, or it has lost the end of its diary in a revival

@@ -35,6 +35,7 @@ type herd struct {
 	calls      map[string]*herdCall // by id
 	destroys   []*call              // that have had their outcomes
 	lives      []testservice.Life
+	watches    map[string]*herdWatch // by address
 }
 
 // A herdCaller has a session for each instance, or one that it lends to one after another.
@@ -85,7 +86,7 @@ func RunClasses(ctx context.Context, seed uint64, log io.Writer) Result {
 }
 
 func (s *simulation) deployHerd(partitions, instances int) *herd {
-	h := &herd{s: s, partitions: partitions, calls: map[string]*herdCall{}}
+	h := &herd{s: s, partitions: partitions, calls: map[string]*herdCall{}, watches: map[string]*herdWatch{}}
 	for i := range instances {
 		h.keys = append(h.keys, strings.Repeat("k", 1+i%4)+fmt.Sprint(i / 4)[:min(i/4, 1)]) // some are prefixes of others
 	}
@@ -114,6 +115,9 @@ func (h *herd) stampede() {
 				method = testservice.InstanceDestroy
 			}
 			h.call(pick(s.Rand, h.callers...), address, method)
+		}
+		if s.hasQueries() {
+			h.read(h.any())
 		}
 		if len(h.destroys) > 0 && s.Chance(0.2) {
 			h.resendBeforeDestroy()
@@ -166,6 +170,7 @@ func (h *herd) call(from *herdCaller, address, method string) {
 	h.calls[made.ID] = made
 	body, _ := json.Marshal(made.Request)
 	var c *call
+	ended := h.watch(made)
 	c = h.s.call(h.sessionTo(from, address), method, body, func(o *outcome) {
 		if made.status = o.status; o.status == grid.Rejected && !h.mayReject(made, string(o.body)) || o.status > grid.NoReply {
 			h.s.fail("%s, to %s, has the status %d: %s", made.ID, address, o.status, o.body)
@@ -175,6 +180,7 @@ func (h *herd) call(from *herdCaller, address, method string) {
 			h.destroys = append(h.destroys, c)
 			h.takeLife(address, o.body)
 		}
+		ended()
 	})
 }
 

@@ -142,7 +142,7 @@ func (s *simulation) expectRevival(c *service, since time.Duration) {
 
 // forgetLines tells the checks that a service has lost the end of its diary.
 func (s *simulation) forgetLines(c *service) {
-	c.doomed, c.confirmed, c.diary = true, 0, nil
+	c.doomed, c.confirmed, c.shown, c.diary = true, 0, 0, nil
 	c.revivals++
 	s.setbacks[c.address]++
 	for id, written := range s.lines {

@@ -17,6 +17,7 @@
 //
 // A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
 // A class seed also has the instances of a class: see classes.go. An egress seed sends requests to the outside: see egress.go.
+// Every second seed has queries: see queries.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
@@ -94,12 +95,17 @@ func (s *simulation) runSetup() Result {
 		if s.seed%3 == 2 && s.setup.wide == nil && s.setup.rollouts.count == 0 {
 			s.backups = s.newBackups()
 		}
+		if s.hasQueries() {
+			s.browse()
+		}
 		s.unleash(s.setup.duration)
 		s.prolongFaults()
 		if s.setup.losses {
 			s.outliveLosses()
 		}
-		s.conclude()
+		if s.conclude(); s.hasQueries() {
+			s.readAll()
+		}
 		if s.backups != nil && s.backups.last != nil {
 			s.backups.checkRestore((*simulation).callAll)
 		}

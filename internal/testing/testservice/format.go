@@ -8,6 +8,7 @@ import "encoding/binary"
 const (
 	MethodCall  = "c" // a Request, answered by a Receipt
 	MethodDrive = "d" // steps, answered by a Result for each
+	MethodQuery = "q" // a query: a Request that reads, answered by a Receipt with the position and the chain of the last call
 	MethodFill  = "fill"
 	MethodAudit = "audit"
 )

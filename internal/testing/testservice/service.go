@@ -12,6 +12,7 @@ import (
 // cost is charged to the grid, so they allocate nothing.
 var Service = sdk.Service{
 	Calls:    sdk.Calls{MethodCall: call, MethodDrive: drive, MethodFill: fill, MethodAudit: audit},
+	Queries:  sdk.Queries{MethodQuery: query},
 	Outcomes: sdk.Outcomes{onGather: gather, onRelay: relay},
 }
 
@@ -94,6 +95,22 @@ func call(c *sdk.Context, body []byte) ([]byte, error) {
 		return nil, c.ReplyTo(ticket, Result{0, Refused, []byte(err.Error())}.append(receipt))
 	}
 	return nil, nil
+}
+
+// query reads the head before it computes, and the value afterwards. So entries that are applied meanwhile would show.
+func query(c *sdk.Context, body []byte) ([]byte, error) {
+	var words [24]byte // the position, the chain and the stamp. An instance that has had no call has none
+	head, _ := c.Get(headKey)
+	copy(words[:16], head)
+	r := Reader{Rest: body}
+	compute(r.word(), r.uint())
+	writes, key := r.uint(), uint32(r.uint())
+	if r.Bad || writes > 0 {
+		return nil, errMalformed
+	}
+	value, _ := c.Get(valueKey(key))
+	copy(words[16:], value)
+	return append(binary.AppendUvarint(scratch.reply[:0], binary.LittleEndian.Uint64(words[:])), words[8:]...), nil
 }
 
 // begin gives an instance that has not been filled one value, and returns its head. Its key is RANK-VALUE_BYTES.

@@ -112,6 +112,7 @@ func (w *Workload) checkTraffic(f mistakes, t Traffic) {
 	f.unless(t.Peers >= 0, "peers is negative")
 	f.unless(t.Peers == 0 || to < 0 || w.Classes[to].Instances == 0, "peers is not for calls to instances")
 	f.unless(t.Payload.Max <= grid.MaxBodyBytes, "payload must be at most 1MiB")
+	f.unless(!t.Query || t.From == Outside && t.Writes == 0 && t.Depth == 1 && t.Deadline == 0, "queries come from %q, and have no writes, depth or deadline", Outside)
 	f.unless(t.Writes >= 0 && t.Writes <= maxWrites, "writes must be from 0 to %d", maxWrites)
 	f.unless(to < 0 || Size(t.Writes)*w.Classes[to].Value <= maxValueBytes, "one call may write at most 1MiB")
 	f.unless(t.Work.D() <= maxWork, "work must be at most %v", maxWork)

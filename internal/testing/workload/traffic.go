@@ -19,6 +19,7 @@ type Burst struct {
 	Work     time.Duration // in each call
 	Deadline time.Duration // how long after Due its calls may still begin, or 0 for any time
 	Write    bool          // each call rewrites its keys; otherwise it reads its one key
+	Query    bool          // its one call is a query
 	Calls    []Call        // each first call, followed by the Depth-1 that it leads to
 	keys     []uint32
 }
@@ -161,7 +162,7 @@ func (f *flow) head(number int64) head {
 func (f *flow) fill(b *Burst, h head, share Share) {
 	keysEach, r := max(f.Writes, 1), &h.rest
 	*b = Burst{
-		ID: h.id, Due: h.due, Caller: h.door, Instance: h.instance, Depth: f.Depth, Work: f.Work.D(), Deadline: f.Deadline.D(), Write: f.Writes > 0,
+		ID: h.id, Due: h.due, Caller: h.door, Instance: h.instance, Depth: f.Depth, Work: f.Work.D(), Deadline: f.Deadline.D(), Write: f.Writes > 0, Query: f.Query,
 		Calls: b.Calls[:0], keys: slices.Grow(b.keys[:0], f.Burst*f.Depth*keysEach),
 	}
 	for i := range f.Burst * f.Depth {

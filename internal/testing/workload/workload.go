@@ -53,6 +53,7 @@ type Traffic struct {
 	Peers    int      `toml:"peers"`
 	Payload  Sizes    `toml:"payload"`
 	Writes   int      `toml:"writes"`
+	Query    bool     `toml:"query" json:",omitempty"`
 	KeySkew  float64  `toml:"key_skew"`
 	Work     Duration `toml:"work"`
 	Deadline Duration `toml:"deadline" json:",omitempty"` // 0 is none

@@ -57,16 +57,27 @@ pub fn log(line: &str) {
 }
 
 /// Makes a `fn(&mut Context, Message) -> Reply` the module's handler.
+///
+/// `serve!(handle, queries = query)` adds a `fn(&mut Context, &str, &[u8]) -> Reply`, which is given each query's method and body.
+/// It is rejected if it does more than read.
 #[macro_export]
 macro_rules! serve {
     ($handler:path) => {
+        $crate::serve!(@exports $handler, None);
+    };
+    ($handler:path, queries = $queries:path) => {
+        $crate::serve!(@exports $handler, Some($queries));
+        #[no_mangle]
+        pub extern "C" fn meridian1_queries() {}
+    };
+    (@exports $handler:path, $queries:expr) => {
         #[no_mangle]
         pub extern "C" fn meridian1_inbox() -> u64 {
             $crate::start()
         }
         #[no_mangle]
         pub unsafe extern "C" fn meridian1_handle(size: usize) -> u64 {
-            $crate::handle(size, $handler)
+            $crate::handle(size, $handler, $queries)
         }
     };
 }
@@ -81,7 +92,7 @@ pub fn start() -> u64 {
 /// # Safety
 /// `size` must be that of the present message.
 #[doc(hidden)]
-pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply) -> u64 {
+pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply, queries: Option<fn(&mut Context, &str, &[u8]) -> Reply>) -> u64 {
     let mut bytes = vec![0; size];
     abi::read_message(bytes.as_mut_ptr());
     let (header, mut rest) = bytes.split_at(40);
@@ -98,16 +109,16 @@ pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply) -
         2 => Outcome::NoReply,
         _ => Outcome::Lost(body),
     };
-    let message = match kind {
-        0 => Message::Call { method, body },
-        1 => Message::Outcome { method, context, outcome },
-        2 => Message::Timer { method, body },
-        3 => Message::Timeout { method, ticket: Ticket(number(context)), body },
-        4 => Message::Migration { method },
+    let mut c = Context { now: number(&header[..8]) as i64, seed: number(&header[8..16]), address: &address, caller: &caller };
+    let result = match (kind, queries) {
+        (0, _) => handler(&mut c, Message::Call { method, body }),
+        (1, _) => handler(&mut c, Message::Outcome { method, context, outcome }),
+        (2, _) => handler(&mut c, Message::Timer { method, body }),
+        (3, _) => handler(&mut c, Message::Timeout { method, ticket: Ticket(number(context)), body }),
+        (4, _) => handler(&mut c, Message::Migration { method }),
+        (5, Some(query)) => query(&mut c, method, body),
         _ => panic!("unknown kind of message"),
     };
-    let mut c = Context { now: number(&header[..8]) as i64, seed: number(&header[8..16]), address: &address, caller: &caller };
-    let result = handler(&mut c, message);
     if let (3, Ok(reply)) = (kind, &result) {
         match c.reply_to(Ticket(number(context)), reply) {
             Ok(()) | Err(Error::NoTicket) => {} // the handler has answered it
@@ -119,7 +130,8 @@ pub unsafe fn handle(size: usize, handler: fn(&mut Context, Message) -> Reply) -
         Err(error) => {
             let reason = match (kind, error.is::<UnknownMethod>()) {
                 (0, true) => format!("{error} {method}"),
-                (0, false) | (_, true) => error.to_string(),
+                (5, true) => format!("unknown query {method}"),
+                (0 | 5, false) | (_, true) => error.to_string(),
                 // It may pass on a callee's "unknown method", which the host would take for a missing handler.
                 (_, false) => format!("the handler returned: {error}"),
             };

@@ -99,7 +99,8 @@ function tile(g, measure, full, chosen) {
     h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
   (queueing || g.refusing) && h("span.queue", {}, [queueing && "queueing", g.refusing && "refusing"].filter(Boolean).join(", ")),
   h("b", {}, failing(g) || !g.load ? condition : measure.text(value)),
-  h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
+  h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`,
+    g.load && queries(g) > 0 && ` · ${compact(queries(g))} queries/s`),
   dots(g));
 }
 
@@ -122,6 +123,7 @@ export function showReplicas({ status, group }) {
       h("span", {}, r.role === "unreachable" ? "no answer" : newest > 0 && lag(r, newest))))),
     g.load && h("p.quiet", {},
       `${counted(g.load.waiting, "call")} waiting · `,
+      queries(g) > 0 && `${compact(queries(g))} queries/s · `,
       backlog.length === 0 ? "no stream backlog"
         : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
     g.load && group !== "registry" && h("p.pools.quiet", {},
@@ -129,6 +131,8 @@ export function showReplicas({ status, group }) {
       pool("Unanswered calls", g.load.unansweredCalls, count)),
     (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)));
 }
+
+const queries = (g) => (g.replicas ?? []).reduce((total, r) => total + num(r.queriesPerSecond), 0);
 
 const pool = (name, usage, text) =>
   h("span", { title: `${text(usage?.held)} of ${text(usage?.limit)}` }, name, meter(fullness(usage)), percent(fullness(usage)));
@@ -139,6 +143,7 @@ const replicaTitle = (r) => r.term && [
   r.zone && `zone ${r.zone}`,
   `term ${count(r.term)}, applied ${count(r.applied)}, checkpoint ${count(r.checkpoint)}`,
   `log ${size(r.logBytes)}, ${size(r.freeBytes)} free`,
+  r.queriesPerSecond && `${count(r.queriesPerSecond)} queries/s`,
   r.waitingFor && `waiting for ${r.waitingFor}`,
   r.lastRepair && `last repair: ${r.lastRepair}`,
 ].filter(Boolean).join("\n");

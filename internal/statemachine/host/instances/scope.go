@@ -13,6 +13,7 @@ import (
 // Its transaction must queue no write, since it counts the instance's bytes as they change. One Scope serves many runs, one at a time.
 type Scope struct {
 	Run
+	Reader
 	sandbox.Host // the transaction
 
 	// Destroyed says that the handler has called Destroy. The partition must then drop what earlier handlers have left it.
@@ -20,12 +21,12 @@ type Scope struct {
 	// EndedTicket is the one that the handler had made when it last called Destroy, or 0.
 	EndedTicket tickets.ID
 
-	head, saved Head
-	migrations  int  // of the partition's that are due
-	ownWrite    bool // one of the Scope's is under way, for which the instance needs no room
-	runs        int  // of the module
+	saved      Head
+	migrations int  // of the partition's that are due
+	ownWrite   bool // one of the Scope's is under way, for which the instance needs no room
+	runs       int  // of the module
 
-	prefix, key, end, value []byte // scratch
+	value []byte // scratch
 }
 
 // A Run says what a Scope is to do.
@@ -36,6 +37,8 @@ type Run struct {
 	Timer   timers.Name       // for a timer or a timeout
 	Effects *executor.Effects // of the transaction, so far
 	Limits  *limits.Host
+	// OnlyMigrates says that the message is for no handler: see grid.MethodMigrate.
+	OnlyMigrates bool
 }
 
 // Begin returns the program for one run.
@@ -69,10 +72,10 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (used int64
 	s.Host = h
 	s.key = HeadKey(s.key[:0], s.Key)
 	value, _ := h.Get(s.key)
-	if s.head, err = ReadHead(value); err != nil {
+	if err := s.use(h, s.Key, value); err != nil {
 		return 0, err
 	}
-	s.saved, s.prefix = s.head, s.head.Prefix(s.prefix[:0], s.Key)
+	s.saved = s.head
 	if s.Code != nil {
 		used, err = s.handle(m, fuel)
 	}
@@ -94,7 +97,7 @@ func (s *Scope) handle(m *sandbox.Message, fuel int64) (used int64, err error) {
 			return 0, err
 		}
 	}
-	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil || s.overtaken(m) {
+	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil || s.OnlyMigrates || s.overtaken(m) {
 		return used, err
 	}
 	more, err := s.runCode(m, fuel)
@@ -171,18 +174,8 @@ func (s *Scope) Destroy() error {
 // Log implements sandbox.Logger.
 func (s *Scope) Log(o *sandbox.Output) { s.Host.(sandbox.Logger).Log(o) }
 
-func (s *Scope) own(name []byte) []byte {
-	s.key = append(append(s.key[:0], s.prefix...), name...)
-	return s.key
-}
-
 // Get implements sandbox.Host.
-func (s *Scope) Get(name []byte) ([]byte, bool) {
-	if s.head.Keys == 0 {
-		return nil, false
-	}
-	return s.Host.Get(s.own(name))
-}
+func (s *Scope) Get(name []byte) ([]byte, bool) { return s.Reader.Get(name) }
 
 // Put implements sandbox.Host.
 func (s *Scope) Put(name, value []byte) error {
@@ -203,19 +196,7 @@ func (s *Scope) countSince(keys, bytes int64) {
 }
 
 // Next implements sandbox.Host.
-func (s *Scope) Next(from, to []byte) (name, value []byte, ok bool) {
-	if s.head.Keys == 0 {
-		return nil, nil, false
-	}
-	if s.end = EndOf(s.end[:0], s.prefix); len(to) > 0 {
-		s.end = append(append(s.end[:0], s.prefix...), to...)
-	}
-	key, value, ok := s.Host.Next(s.own(from), s.end)
-	if !ok {
-		return nil, nil, false
-	}
-	return key[len(s.prefix):], value, true
-}
+func (s *Scope) Next(from, to []byte) (name, value []byte, ok bool) { return s.Reader.Next(from, to) }
 
 // SetTimer implements sandbox.Host. See timers.Name.Instance.
 func (s *Scope) SetTimer(name []byte, at int64, method, body []byte) error {

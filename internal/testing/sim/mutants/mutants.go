@@ -7,9 +7,9 @@ var mutants = []mutant{
 		`return append(append(b, key[:min(len(key), 2)]...), 0)`,
 	}}},
 	{"scan-beyond-an-instance", []edit{{
-		"internal/statemachine/host/instances/scope.go",
-		`s.end = EndOf(s.end[:0], s.prefix); len(to) > 0`,
-		`s.end = s.end[:0]; len(to) > 0`,
+		"internal/statemachine/host/instances/reader.go",
+		`r.end = EndOf(r.end[:0], r.prefix); len(to) > 0`,
+		`r.end = r.end[:0]; len(to) > 0`,
 	}}},
 	{"answer-another-instances-ticket", []edit{{
 		"internal/statemachine/host/rules.go",

@@ -44,6 +44,7 @@ const hungPoll = 20 * time.Millisecond
 // serviceTimes are those of healthy hardware.
 var serviceTimes = [...]struct{ least, most time.Duration }{
 	world.Compute:    {20 * time.Microsecond, time.Millisecond},
+	world.Query:      {20 * time.Microsecond, time.Millisecond},
 	world.Sync:       {300 * time.Microsecond, 4 * time.Millisecond},
 	world.Background: {200 * time.Microsecond, 20 * time.Millisecond},
 }

@@ -85,7 +85,7 @@ func (edition classProgram) Run(h sandbox.Host, m *sandbox.Message, _ int64) (in
 	case has != "" && has != string(edition):
 		r.breach("edition %s finds data of edition %s", edition, has)
 	}
-	if m.Kind == sandbox.KindCall {
+	if m.Kind == sandbox.KindCall || m.Kind == sandbox.KindQuery {
 		return fuel, r.call(string(edition))
 	}
 	return fuel, r.continueWork()

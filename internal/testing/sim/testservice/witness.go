@@ -120,6 +120,9 @@ type run struct {
 }
 
 func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
+	if m.Kind == sandbox.KindQuery {
+		return p.query(h)
+	}
 	r := run{program: p, host: h, m: m, fuel: 2 * sandbox.FuelPerMicrosecond}
 	if r.fuel > fuel {
 		return fuel, sandbox.ErrOutOfFuel

@@ -1,0 +1,180 @@
+package queries
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/readonly"
+	"meridian/internal/storage/store"
+)
+
+// restPerRun is how many times its excess over LongRun a service rests. A handler can't be interrupted, so on a replica with one
+// core a query that loops holds up entries too. This leaves it about a quarter of the time.
+const restPerRun = 3
+
+// A turn is one line's, on one state. It is the readonly.Data of its queries.
+type turn struct {
+	guard   *Guard
+	current func() State
+
+	line    *line
+	state   State
+	subject readonly.Subject
+	program *program // nil if the subject runs no handler. Otherwise the view is open
+	view    store.View
+	lost    bool // the view, so that the query at hand must run again
+	runner  readonly.Runner
+}
+
+// beginTurn finds the next line that can run, and reports whether there is one.
+func (d *Desk) beginTurn() bool {
+	d.cfg.Guard.enter()
+	defer d.cfg.Guard.leave()
+	t := &d.turn
+	if t.state = d.cfg.State(); t.state.Host != nil {
+		d.admit(t.state.Index)
+	}
+	if d.lastIndex != t.state.Index {
+		d.lastIndex = t.state.Index
+		d.readmit()
+	}
+	for len(d.ready) > 0 {
+		l := d.ready[0]
+		d.ready[0], d.ready = nil, d.ready[1:]
+		if len(l.waiting) == 0 {
+			delete(d.lines, l.service)
+		} else if d.prepare(l) {
+			t.line = l
+			return true
+		} else {
+			l.heldAt, d.aside = d.cfg.World.Elapsed(), append(d.aside, l)
+		}
+	}
+	if len(d.early)+len(d.aside) > 0 {
+		d.cfg.Guard.afterNext(d.wake)
+	}
+	return false
+}
+
+// prepare reports whether the turn's state can answer a line.
+func (d *Desk) prepare(l *line) bool {
+	t := &d.turn
+	if t.state.Host == nil {
+		return false
+	}
+	t.subject, t.program, t.lost = t.state.Host.Subject(l.service), nil, false
+	s := &t.subject
+	if s.Frozen || s.Route.Epoch < l.waiting[0].Epoch {
+		return false
+	}
+	if !s.Here || s.Refusal != nil {
+		return true
+	}
+	if t.program = d.programs.find(s.Module, t.state.Host); t.program == nil {
+		return false
+	}
+	t.view.Open(d.cfg.Store, s.Space, readonly.DataTag, d.limits.ViewBytes.Get())
+	return true
+}
+
+// takeTurn answers the queries of the turn's line, until the stint is over.
+func (d *Desk) takeTurn(s *stint) {
+	t, l := &d.turn, d.turn.line
+	now := d.cfg.World.Elapsed()
+	d.expire(l, now)
+	var rest time.Duration
+	for len(l.waiting) > 0 && l.waiting[0].Epoch <= t.subject.Route.Epoch {
+		q := &l.waiting[0]
+		result, fuel := d.answer(q, now)
+		if s.work += timeOf(fuel); d.limits.LongRun.Exceeded(timeOf(fuel)) {
+			rest = restPerRun * (timeOf(fuel) - d.limits.LongRun.Get())
+		}
+		if t.lost {
+			d.limits.ViewBytes.Use()
+			s.work = max(s.work, s.limit.Get())
+			break
+		}
+		d.outbox.add(q.Asker, t.state, &result)
+		if q.came > l.heldAt {
+			l.heldAt = 0
+		}
+		if d.pop(l); rest > 0 || s.isOver() {
+			break
+		}
+	}
+	d.endTurn(rest)
+}
+
+func (d *Desk) endTurn(rest time.Duration) {
+	t, l := &d.turn, d.turn.line
+	if t.program != nil {
+		t.guard.enter()
+		t.view.Close()
+		t.guard.leave()
+		d.programs.used(t.program)
+	}
+	t.line, t.state, t.program = nil, State{}, nil
+	switch {
+	case rest > 0:
+		l.restUntil, d.aside = d.cfg.World.Elapsed()+rest, append(d.aside, l)
+		d.lane.After(rest, d.resume)
+	case len(l.waiting) > 0:
+		d.ready = append(d.ready, l)
+	default:
+		delete(d.lines, l.service)
+	}
+}
+
+func (d *Desk) answer(q *query, now time.Duration) (_ grid.Result, fuel int64) {
+	t, s := &d.turn, &d.turn.subject
+	refusal := grid.Result{ID: q.ID, Route: s.Route}
+	if !s.Here {
+		refusal.Status = grid.QueryMoved
+		return refusal, 0
+	}
+	if !q.Caller.Operator() && !s.Access.Admits(q.Caller.Tenant()) {
+		refusal.Status = grid.QueryPrivate
+		return refusal, 0
+	}
+	if refusal.Wait = d.quotas.wait(s, q.Steady.Add(now-q.came)); refusal.Wait > 0 {
+		refusal.Status = grid.QueryOverQuota
+		return refusal, 0
+	}
+	run := readonly.Run{Query: &q.Query, Subject: s, Data: t, Now: q.Wall.Add(now - q.came), Seed: d.cfg.World.Random()}
+	if t.program != nil {
+		run.Program = t.program
+	}
+	result, fuel := t.runner.Run(run)
+	d.quotas.charge(s, fuel)
+	return result, fuel
+}
+
+// holds reports whether the view still shows the turn's state. The machine lane must be kept out. The store of a state
+// that has been dropped belongs to other lanes, so that is asked first.
+func (t *turn) holds() bool {
+	t.lost = t.lost || t.current().Host != t.state.Host || t.view.Broken()
+	return !t.lost
+}
+
+// Get implements readonly.Data.
+func (t *turn) Get(key []byte) (value []byte, found bool) {
+	t.guard.enter()
+	defer t.guard.leave()
+	if t.holds() {
+		value, found = t.view.Get(key)
+	}
+	if !t.holds() || !found { // the read may have failed
+		return nil, false
+	}
+	return value, true
+}
+
+// Next implements readonly.Data.
+func (t *turn) Next(from, to []byte) (key, value []byte, found bool) {
+	t.guard.enter()
+	defer t.guard.leave()
+	if t.holds() {
+		key, value, found = t.view.Next(from, to)
+	}
+	return key, value, t.holds() && found
+}
