@@ -165,7 +165,7 @@ func (r *querier) takePosition(rs *readers, from uint16, by grid.Path, p grid.Po
 	}
 	rs.open, rs.quiet, rs.end, rs.turn = false, rs.round.End() == rs.end, rs.round.End(), (rs.turn+1)%len(rs.replicas)
 	for _, q := range rs.current {
-		if q.done == nil && q.readers == rs {
+		if q.done != nil && q.readers == rs {
 			r.takeFloor(q, rs.end.Index)
 		}
 	}
