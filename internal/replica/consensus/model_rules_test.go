@@ -27,6 +27,7 @@ type rules struct {
 	remembersAnyLife  bool // a replica that is opened again is steady, though its last life was not
 	resumesAnyLog     bool // the same, though its log has been rolled back meanwhile
 
+	readsFromAnyLife     bool // a gateway takes a read index from replicas that are recovering too
 	dropsMemory          bool // the next build is not handed what its process remembers
 	vouchesForLaterLives bool // an operator's word holds for whatever disk the replica starts on next
 }

@@ -1,9 +1,14 @@
 package consensus
 
-import "meridian/internal/protocol/grid"
+import (
+	"math/bits"
+	"slices"
+
+	"meridian/internal/protocol/grid"
+)
 
 // After each step of the model, candidates and leaders count the answers that they have. This is where the
-// real rules decide, and where the two invariants are checked.
+// real rules decide, and where the invariants are checked.
 
 // enough says why the replicas that have given an answer, with the one that asked, are enough, or returns 0.
 // Of a replica that has answered in several lives, the asker may have heard any one.
@@ -65,7 +70,33 @@ func (m *groupModel) settle(w *groupState) {
 			}
 		}
 	}
+	if w.finding == noFinding && m.reading && m.readsStale(w) {
+		w.finding = staleRead
+	}
 	m.forget(w, open)
+}
+
+// readsStale reports whether some majority would give a gateway a read index below a committed entry: see package readindex.
+// Any log can win that ends no earlier than those of a majority less one.
+func (m *groupModel) readsStale(w *groupState) bool {
+	var ends []grid.LogEnd
+	for _, r := range w.replicas[:m.replicas] {
+		if r.class == counted || m.rules.readsFromAnyLife {
+			ends = append(ends, grid.LogEnd{Term: uint64(w.entries[r.log].term), Index: uint64(bits.OnesCount16(uint16(w.entries[r.log].log & allEntries)))})
+		}
+	}
+	majority := grid.Majority(m.replicas)
+	if len(ends) < majority {
+		return false
+	}
+	slices.SortFunc(ends, grid.LogEnd.Compare)
+	for e := entryID(1); w.committed>>e != 0; e++ {
+		index := uint64(bits.OnesCount16(uint16(w.entries[e].log & allEntries)))
+		if w.committed&e.bit() != 0 && slices.ContainsFunc(ends[majority-1:], func(end grid.LogEnd) bool { return end.Index < index }) {
+			return true
+		}
+	}
+	return false
 }
 
 // win reports whether a candidate has enough votes, and if so makes it the leader.
@@ -147,7 +178,7 @@ func (m *groupModel) commit(w *groupState, leader int) {
 func (m *groupModel) forget(w *groupState, open set) {
 	// Only these two broken rules ask who campaigned, or for whom a vote was.
 	remember := m.rules.repeatsVotes || m.rules.misaddressesVotes
-	over := w.electionsOver()
+	over := w.electionsOver() && !m.reading
 	for i := range m.replicas {
 		r := &w.replicas[i]
 		if over && r.runs == 0 {

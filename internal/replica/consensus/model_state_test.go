@@ -162,11 +162,12 @@ const (
 	noFinding finding = iota
 	twoLeaders
 	entryLost
+	staleRead
 	goalReached
 )
 
 func (f finding) String() string {
-	return [...]string{"", "two leaders were elected in one term", "the leader of a later term lacks a committed entry", "the goal is reached"}[f]
+	return [...]string{"", "two leaders were elected in one term", "the leader of a later term lacks a committed entry", "a majority gives a read index below a committed entry", "the goal is reached"}[f]
 }
 
 // A reason is one of the four kinds of enough.

@@ -27,6 +27,8 @@ type bounds struct {
 	atOnce bool
 	// knowing also lets a replica know that its disk is old.
 	knowing bool
+	// reading also checks read indices, for which every log matters after the last election too.
+	reading bool
 }
 
 // A goal ends the search at a commit for which a replica that has recovered from a fault has counted, in a
@@ -74,7 +76,7 @@ func (t *turn) end(s step) {
 }
 
 func (m *groupModel) Next(w *groupState, yield func(step, *groupState)) {
-	if m.goal == nil && w.harmless() {
+	if m.goal == nil && !m.reading && w.harmless() {
 		return
 	}
 	t := turn{groupModel: m, from: w, to: new(groupState), yield: yield}

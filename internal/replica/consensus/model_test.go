@@ -114,6 +114,26 @@ func TestNoTermHasTwoLeadersAndNoCommittedEntryIsLost(t *testing.T) {
 	}
 }
 
+func TestNoMajorityGivesAReadIndexBelowACommittedEntry(t *testing.T) {
+	for _, b := range []bounds{
+		of(3, budget{campaigns: 2, appends: 1, badDisks: 1}),
+		of(3, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}),
+		of(3, budget{campaigns: 1, appends: 1, badDisks: 1, rebuilds: 1, reopens: 1}),
+		of(5, budget{campaigns: 1, badDisks: 1}),
+	} {
+		t.Run(b.String(), func(t *testing.T) {
+			b.reading = true
+			m := &groupModel{bounds: b, rules: realRules()}
+			if search(t, m) != noFinding {
+				t.Error("the rules are unsafe")
+			}
+			if m.rules.readsFromAnyLife = true; search(t, m) != staleRead {
+				t.Error("a replica that is recovering does no harm")
+			}
+		})
+	}
+}
+
 func TestTheModelFindsPastBugs(t *testing.T) {
 	expectHarm(t, pastBugs)
 	if *large {

@@ -16,7 +16,8 @@
 // may be that of an entry which is never committed. A new leader then ends its log in a higher term, and a later round follows that.
 //
 // Raft's own read index asks the leader, who asks a majority. That takes a second round trip, and the leader's time.
-// The model in package consensus checks the claim in every state, and shows that it fails if replicas that don't count are believed.
+// The model in package consensus checks, in every state, that no majority that counts gives a lower index. It
+// shows that it fails if replicas that don't count are believed.
 package readindex
 
 import "meridian/internal/protocol/grid"

@@ -1,6 +1,51 @@
 package main
 
 var mutants = []mutant{
+	{"believe-a-result-below-its-floor", []edit{{
+		"internal/gateway/router/queries.go",
+		"case from.Index < q.floor:",
+		"case false:",
+	}}},
+	{"take-a-read-index-from-a-minority", []edit{{
+		"internal/gateway/router/readindex/readindex.go",
+		"r.count >= grid.Majority(r.Replicas)",
+		"r.count >= grid.Majority(r.Replicas)-1",
+	}}},
+	{"take-a-read-index-from-an-old-disk", []edit{{
+		"internal/gateway/router/readindex/readindex.go",
+		" || !p.Counts",
+		"",
+	}}},
+	{"take-the-earliest-log-for-a-read-index", []edit{{
+		"internal/gateway/router/readindex/readindex.go",
+		"p.End.Compare(r.latest) > 0",
+		"r.count == 1 || p.End.Compare(r.latest) < 0",
+	}}},
+	{"query-a-frozen-service", []edit{{
+		"internal/replica/queries/turn.go",
+		"s.Frozen || ",
+		"",
+	}}},
+	{"show-a-tentative-state", []edit{{
+		"internal/replica/queries.go",
+		"case b.Index <= g.verified.index:",
+		"case true:",
+	}}},
+	{"show-an-unverified-state", []edit{{
+		"internal/replica/queries.go",
+		"case b.Index <= g.verified.index:",
+		"case b.Index <= r.state.applied:",
+	}}},
+	{"show-the-later-side-of-a-cut", []edit{{
+		"internal/gateway/router/queries.go",
+		"case from.Cut > rs.openCut:",
+		"case false:",
+	}}},
+	{"query-an-unmigrated-instance", []edit{{
+		"internal/statemachine/host/instances/reader.go",
+		"r.head.migrated < list(migrations).due()",
+		"len(migrations) < 0",
+	}}},
 	{"instances-share-their-keys", []edit{{
 		"internal/statemachine/host/instances/instances.go",
 		`return append(append(b, key...), 0)`,

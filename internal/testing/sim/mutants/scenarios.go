@@ -13,6 +13,15 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
+	"believe-a-result-below-its-floor":       {simPackage, "TestAFollowerThatIsBehindAnswersNoQuery"},
+	"take-a-read-index-from-a-minority":      {simPackage, "TestAFormerLeaderThatWasPausedGivesNoStaleAnswer"},
+	"take-a-read-index-from-an-old-disk":     {simPackage, "TestARestoredOldDiskGivesNoReadIndex"},
+	"take-the-earliest-log-for-a-read-index": {simPackage, "TestAFollowerThatIsBehindAnswersNoQuery"},
+	"query-a-frozen-service":                 {simPackage, "TestAFrozenSourceAnswersNoQuery"},
+	"show-a-tentative-state":                 {simPackage, "TestAQueryShowsNoEntryThatIsNotCommitted"},
+	"show-an-unverified-state":               {simPackage, "TestAQueryShowsNoStateOfAReplicaThatHasDiverged"},
+	"show-the-later-side-of-a-cut":           {simPackage, "TestAQueryWaitsForABackupsCut"},
+	"query-an-unmigrated-instance":           {simPackage, "TestAQueryHasAnInstanceMigrateFirst"},
 	"believe-the-sum-of-a-batch-in-the-log":  {"./internal/statemachine/host", "TestPairsThatDoNotAddUpEndAMoveThroughTheLog"},
 	"weigh-a-service-before-saving-it":       {"./internal/statemachine/host", "TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint"},
 	"freeze-without-the-registrys-answer":    {simPackage, "TestAServiceIsNotFrozenJustAfterTheRegistryWentDown"},
