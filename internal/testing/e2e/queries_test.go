@@ -110,7 +110,7 @@ func TestQueriesByEveryDoor(t *testing.T) {
 	})
 	u.step("permissions and rates", func(u user) {
 		u.run("tenant create acme")
-		stranger := u.run("token --tenant acme --role call --subject ann")
+		stranger := u.run("token create ann --tenant acme")
 		u.fails("query one count --token "+stranger, "no service has the address")
 		u.run("open one --to acme")
 		u.waitUntil("the service is open", func() bool {
@@ -125,8 +125,8 @@ func TestQueriesByEveryDoor(t *testing.T) {
 			response, _ := u.request("GET", "/v1/query/one/echo", stranger)
 			return response.StatusCode == 404
 		})
-		u.fails("query box@b count --token "+u.run("token --role call --subject bob --service box@a"), "forbidden")
-		slow := u.dialWith(u.run("token --role call --subject cat --rate 2"))
+		u.fails("query box@b count --token "+u.run("token create bob --service box@a"), "forbidden")
+		slow := u.dialWith(u.run("token create cat --rate 2"))
 		u.waitUntil("a query is over the rate", func() bool {
 			_, err := slow.Query(u.Context(), "one", "count", nil)
 			failed, _ := errors.AsType[*client.Error](err)
