@@ -29,7 +29,7 @@ import (
 // The roles that the API's documentation promises, written out apart from the table that enforces them.
 var promisedRoles = map[token.Role]string{
 	token.Any:    "Where",
-	token.Call:   "Call",
+	token.Call:   "Call Query",
 	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory ListTenants Usage ListEgress",
 	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot SetModuleBudget AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
@@ -38,7 +38,7 @@ var promisedRoles = map[token.Role]string{
 
 func endpoints(t *testing.T) map[string]token.Role {
 	needs := map[string]token.Role{
-		"/v1/call/s/add": token.Call, "/v1/call/s/$import": token.Operate, pipeline.Path: token.Call, "/metrics": token.View,
+		"/v1/call/s/add": token.Call, "/v1/call/s/$import": token.Operate, "/v1/query/s/$import": token.Operate, "/v1/query/s/get": token.Call, pipeline.Path: token.Call, "/metrics": token.View,
 		"/debug/pprof/": token.Operate, "/debug/pprof/heap": token.Operate, "/debug/pprof/symbol": token.Operate,
 		"/debug/pprof/profile?seconds=1": token.Operate, "/debug/pprof/trace?seconds=0.01": token.Operate,
 	}

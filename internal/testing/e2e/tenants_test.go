@@ -33,6 +33,7 @@ func (p party) request(u user, path, body string) string {
 // doors has, for each procedure, a request about another's service at ADDRESS. It is empty if only an operator may use the procedure.
 var doors = map[string]string{
 	"Call": `{"address":"ADDRESS","method":"who"}`, "Where": `{"address":"ADDRESS"}`, "Delete": `{"address":"ADDRESS"}`,
+	"Query":   `{"address":"ADDRESS","method":"who"}`,
 	"Deploy":  `{"module":{"hash":"HASH"},"services":[{"address":"ADDRESS"}]}`,
 	"Upgrade": `{"address":"ADDRESS","module":{"hash":"HASH"}}`, "Import": `{"address":"ADDRESS","digest":"1"}`, "Export": `{}`, // a stream: the command tries it
 	"SetAudience": `{"address":"ADDRESS","audience":{"all":true}}`, "ListServices": `{"addresses":["ADDRESS"]}`, "Top": `{"addresses":["ADDRESS"]}`,
@@ -78,6 +79,7 @@ func tryEveryDoor(u user, thief, victim party, hash string) {
 		}
 	}
 	u.contains(alike("a plain call", func(address string) string { return thief.request(u, "/v1/call/"+address+"/who", "") }), "unknown_address")
+	u.contains(alike("a plain query", func(address string) string { return thief.request(u, "/v1/query/"+address+"/who", "") }), "unknown_address")
 	silent("/metrics", thief.request(u, "/metrics", ""))
 	u.contains(thief.request(u, "/debug/pprof/heap", ""), "403 ")
 	for _, command := range []string{"call %s who", "call " + thief.address + " ask %s", "call " + thief.address + " send %s", "export %s stolen", "logs %s", "inspect %s", "where %s --at-version 3"} {

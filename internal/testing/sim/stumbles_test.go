@@ -15,7 +15,7 @@ var stumblingSeeds = flag.Uint64("stumbling", 16, "how many seeds TestSeedsWithH
 type stumbler struct{ sandbox.Program }
 
 func (p stumbler) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
-	if m.Kind != sandbox.KindCall && m.Seed*0x9e3779b97f4a7c15>>60 == 0 {
+	if m.Kind != sandbox.KindCall && m.Kind != sandbox.KindQuery && m.Seed*0x9e3779b97f4a7c15>>60 == 0 {
 		return 1, sandbox.ErrTrap
 	}
 	return p.Program.Run(h, m, fuel)
