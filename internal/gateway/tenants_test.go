@@ -14,7 +14,7 @@ import (
 // The roles that docs/tenants.md promises, written out apart from the table that enforces them. All else is refused.
 var promisedToTenants = map[token.Role]string{
 	token.Any:    "Where",
-	token.Call:   "Call /v1/call/s/add /v1/pipeline",
+	token.Call:   "Call Query /v1/call/s/add /v1/query/s/get /v1/pipeline",
 	token.View:   "ListServices ListMoves Status Top Waits SlowCalls Explain ListTenants Usage ListEgress /metrics",
 	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant SetSecret DeleteSecret IssueToken RevokeToken ListTokens",
 }
