@@ -57,9 +57,11 @@ func (r reading) Call(address, method string, body []byte, onOutcome string, con
 }
 
 func (r reading) CallBy(int64, string, string, []byte, string, []byte) error {
-	r.forbid("call")
+	r.forbid("call or fetch")
 	return nil
 }
+
+func (r reading) Fetch(sdk.Request, string, []byte) error { return r.Call("", "", nil, "", nil) }
 
 func (r reading) Defer() uint64 {
 	r.forbid("defer its reply")

@@ -17,7 +17,7 @@ func TestAQueryReadsAndMayDoNoMore(t *testing.T) {
 	}})
 	g.Call("box@a", "set", "x")
 	for method, want := range map[string]string{
-		"put": "a query can only read, and may not write", "call": "a query can only read, and may not call", "set": "unknown query set",
+		"put": "a query can only read, and may not write", "call": "a query can only read, and may not call or fetch", "set": "unknown query set",
 	} {
 		if _, err := g.Query("box@a", method, "y"); err != sdktest.Reject(want) {
 			t.Errorf("%s: %v", method, err)

@@ -115,7 +115,7 @@ func (h *host) Reply(body []byte) error {
 func (*host) Put(_, _ []byte) error                    { return forbidden("write") }
 func (*host) Delete([]byte) error                      { return forbidden("delete") }
 func (*host) Destroy() error                           { return forbidden("destroy its instance") }
-func (*host) Call(_, _, _, _, _ []byte, _ int64) error { return forbidden("call") }
+func (*host) Call(_, _, _, _, _ []byte, _ int64) error { return forbidden("call or fetch") }
 func (*host) Defer() (uint64, error)                   { return 0, forbidden("defer its reply") }
 func (*host) DeferUntil(int64, []byte, []byte) (uint64, error) {
 	return 0, forbidden("defer its reply")
