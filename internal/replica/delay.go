@@ -13,7 +13,7 @@ import (
 
 // Each replica measures, in the same way, how long calls would wait for it if it led. Package handover compares those delays.
 //
-//	CPU       how late its ticks come. That shows a quota, a hypervisor, a neighbour and swapping alike.
+//	CPU       how late its ticks come. That shows a quota, a hypervisor, a neighbour and swapping alike. See also handover.Denial.
 //	disk      how long its log's flushes take, or a probe is overdue.
 //	network   its round trip to a majority. Replicas ping each other only while their leader is in trouble.
 //	apply     for how much of the time it has entries to run. All run the same ones, so that tells their speeds: see succession.go.
@@ -22,6 +22,10 @@ import (
 const (
 	// wakeUps is how often a call waits for its leader to be run: as it arrives, is committed, and is confirmed.
 	wakeUps = 3
+	// deniedBy is how many times SlowBy the delay of a tick must be, to count toward a denial.
+	deniedBy = 4
+	// fullUse is the part of its cores' time from which a leader's late ticks are its load's doing, and would be any leader's.
+	fullUse = 0.6
 	// staleWindows of DelayWindow is the age at which a flush or a round trip no longer says anything.
 	staleWindows = 2
 	// pingsPerWindow is how often a slow leader pings. Followers ping each other twice in that time.
@@ -39,16 +43,21 @@ type delays struct {
 
 	meter     handover.Meter
 	usual     handover.Delay
+	denial    handover.Denial
+	use       float64       // of its cores, in the last few ticks
+	cpuTime   time.Duration // at the last tick
 	tickedAt  time.Duration
 	flushed   uint64 // the log's last durable index
 	flushedAt time.Duration
 	pingedAt  time.Duration
+	owed      int64 // the leader's last ping, if our answer had no round trip to a majority
+	owedTerm  uint64
 	pongs     [grid.MaxReplicas]pong
 	gaveWay   gaveWay
 	unrest    handover.Unrest
 	store     storeSpeed
 
-	busy      handover.Meter // as handover.Apply, the time of each window
+	busy      handover.Meter // as Apply, the time of each window; as CPU, the delay of those ticks that its load has made late
 	busySince time.Duration  // 0 while it has no entry to run
 	busyFor   time.Duration  // since the last tick
 }
@@ -65,9 +74,15 @@ type pong struct {
 // measureDelay is called at the start of each tick.
 func (r *Replica) measureDelay() {
 	d, now := &r.delays, r.world.Elapsed()
-	interval := now - d.tickedAt
-	if d.tickedAt = now; r.ticks == 0 {
+	interval, used := now-d.tickedAt, world.CPUTime(r.world)-d.cpuTime
+	if d.tickedAt, d.cpuTime = now, d.cpuTime+used; r.ticks == 0 {
 		return
+	}
+	late, use := wakeUps*max(0, interval-r.tickInterval()), handover.Use(used, interval, world.Cores(r.world))
+	if r.limits.SlowBy.Reached(late / deniedBy) {
+		d.denial.Note(late, interval, use)
+	} else {
+		d.denial = handover.Denial{}
 	}
 	if flushed := r.log.Flushed(); flushed != d.flushed || r.node.FlushingFor() > 0 {
 		d.flushed, d.flushedAt = flushed, now
@@ -77,13 +92,18 @@ func (r *Replica) measureDelay() {
 		disk = max(disk, r.node.FlushTime())
 	}
 	network, _ := d.majorityRoundTrip()
-	sample := handover.Delay{handover.CPU: wakeUps * max(0, interval-r.tickInterval()), handover.Disk: disk, handover.Network: network}
+	sample := handover.Delay{handover.CPU: late, handover.Disk: disk, handover.Network: network}
 	d.meter.Add(sample, interval, d.window.Use())
 	window := d.window.Get()
 	if d.busySince != 0 {
 		d.busyFor, d.busySince = d.busyFor+now-d.busySince, now
 	}
-	d.busy.Add(handover.Delay{handover.Apply: time.Duration(float64(window) * float64(d.busyFor) / float64(max(interval, d.busyFor, 1)))}, interval, window)
+	var byLoad time.Duration
+	if d.use += (use - d.use) / 2; max(use, d.use) > fullUse {
+		byLoad = late
+	}
+	applying := float64(d.busyFor) / float64(max(interval, d.busyFor, 1))
+	d.busy.Add(handover.Delay{handover.Apply: time.Duration(applying * float64(window)), handover.CPU: byLoad}, interval, window)
 	d.busyFor = 0
 	for c, wait := range d.mean() {
 		d.usual[c] += time.Duration(float64(min(wait, window)-d.usual[c]) * float64(min(interval, window)) / float64(usualWindows*window))
@@ -99,7 +119,14 @@ func (d *delays) noteBusy(busy bool) {
 	}
 }
 
-func (d *delays) busyTime() time.Duration { return d.busy.Mean(d.window.Get()).Total() }
+func (d *delays) busyTime() time.Duration { return d.busy.Mean(d.window.Get())[handover.Apply] }
+
+// burdenOfLeading returns the delay that a leader's load would give any replica. The lane whose ticks it makes late also times
+// the flushes and the pings.
+func (d *delays) burdenOfLeading() handover.Delay {
+	late := d.busy.Mean(d.window.Get())[handover.CPU]
+	return handover.Delay{handover.CPU: late, handover.Disk: late / wakeUps, handover.Network: late / wakeUps}
+}
 
 func (d *delays) fresh(at time.Duration) bool {
 	return at != 0 && d.world.Elapsed()-at < staleWindows*d.window.Get()
@@ -127,8 +154,9 @@ func (d *delays) report() *control.Delay {
 
 // offer is what a replica promises as a successor. That is no better than it usually does: on a crowded machine, some
 // follower has always just had a good second.
-func (d *delays) offer() *control.Delay {
+func (d *delays) offer(tick time.Duration) *control.Delay {
 	now := d.report()
+	now.CpuNanos = max(now.CpuNanos, int64(d.denial.Latest), int64(wakeUps*(d.world.Elapsed()-d.tickedAt-tick)))
 	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
 	return &control.Delay{
 		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
@@ -180,22 +208,38 @@ func (r *Replica) onPing(from int, ping *control.Ping) {
 	d, sentAt, now := &r.delays, time.Duration(ping.SentAt), r.world.Elapsed()
 	switch {
 	case ping.Answer == nil:
-		answer := &control.Ping{SentAt: ping.SentAt, Answer: d.offer(), HasState: !r.state.restoring, Roomy: r.node.Trusted() && roomy(r.disk.credit)}
-		for i, p := range d.pongs[:d.replicas] {
-			if p.hasState && d.answering(i) {
-				if answer.Reaches |= 1 << i; p.roomy {
-					answer.ReachesRoomy |= 1 << i
-				}
-			}
+		r.answerPing(from, ping.SentAt)
+	case sentAt >= d.pongs[from].sentAt && sentAt <= d.pingedAt:
+		roundTrip := max(now-sentAt, 1)
+		if sentAt == d.pongs[from].sentAt { // a second answer
+			roundTrip = d.pongs[from].roundTrip
 		}
-		if d.send(from, answer); r.known.Known && from == int(r.known.Index) {
-			d.pingPeers(d.window.Get() / 2)
-		}
-	case sentAt > d.pongs[from].sentAt && sentAt <= d.pingedAt:
 		d.pongs[from] = pong{
-			sentAt: sentAt, roundTrip: max(now-sentAt, 1), delay: delayOf(ping.Answer),
+			sentAt: sentAt, roundTrip: roundTrip, delay: delayOf(ping.Answer),
 			busy: time.Duration(ping.Answer.BusyNanos), checkpoint: time.Duration(ping.Answer.CheckpointNanos),
 			hasState: ping.HasState, roomy: ping.Roomy, reaches: handover.Set(ping.Reaches), reachesRoomy: handover.Set(ping.ReachesRoomy),
 		}
+		if _, known := d.majorityRoundTrip(); known && d.owed != 0 && d.owedTerm == r.known.Term && r.known.Known {
+			r.answerPing(int(r.known.Index), d.owed)
+		}
+	}
+}
+
+// answerPing has a follower ping its own peers. It can't succeed its leader until those have answered, and then tells it so at once.
+func (r *Replica) answerPing(to int, sentAt int64) {
+	d := &r.delays
+	answer := &control.Ping{SentAt: sentAt, Answer: d.offer(r.tickInterval()), HasState: !r.state.restoring, Roomy: r.node.Trusted() && roomy(r.disk.credit)}
+	for i, p := range d.pongs[:d.replicas] {
+		if p.hasState && d.answering(i) {
+			if answer.Reaches |= 1 << i; p.roomy {
+				answer.ReachesRoomy |= 1 << i
+			}
+		}
+	}
+	if d.send(to, answer); r.known.Known && to == int(r.known.Index) {
+		if d.owed = 0; answer.Answer.NetworkNanos == 0 {
+			d.owed, d.owedTerm = sentAt, r.known.Term
+		}
+		d.pingPeers(d.window.Get() / 2)
 	}
 }

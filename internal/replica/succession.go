@@ -131,14 +131,16 @@ func (l *leader) compareDelays(v *handover.View) {
 	for _, c := range []handover.Cause{handover.Apply, handover.Store} {
 		own[c], v.Latest[c] = queued[c], s.queue.Latest()[c]
 	}
+	denial := &r.delays.denial
+	own[handover.CPU], v.Denied = max(own[handover.CPU], denial.Delay()), denial.Lasted
 	v.Records[v.Self].Delay = own
 
 	// A slow network shows in the commits. Its own measure would keep the pings going for ever.
 	mostToGain, _ := own.Excess(handover.Delay{handover.Network: own[handover.Network]})
-	if r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
+	if denial.Lasted > 0 || r.limits.SlowBy.Reached(mostToGain) || r.limits.SlowBy.Reached(l.proposer.pacer.Waited(now)) {
 		s.troubledAt = now
 	}
-	overloaded := r.delays.busyTime() > r.limits.DelayWindow.Get()/2
+	overloaded := denial.Delay() == 0 && r.delays.busyTime() > r.limits.DelayWindow.Get()/2
 	for i, p := range r.delays.pongs[:r.cfg.Replicas] {
 		reachesMajority := r.delays.fresh(p.sentAt) && p.delay[handover.Network] != 0
 		if !reachesMajority || !r.delays.fresh(s.troubledAt) {
@@ -147,6 +149,9 @@ func (l *leader) compareDelays(v *handover.View) {
 		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
 		if overloaded { // its late ticks may be the load's doing, and a follower's are on time only until it leads
 			p.delay[handover.CPU] = max(p.delay[handover.CPU], l.queueAt(i, own[handover.CPU]))
+		}
+		for c, wait := range r.delays.burdenOfLeading() {
+			p.delay[c] += wait
 		}
 		v.Records[i].Measured, v.Records[i].Delay = true, p.delay
 	}

@@ -120,6 +120,9 @@ func (d *Watchdog) look(due grid.Time) {
 	}
 }
 
+// CPUTime is for world.CPUTime.
+func (w *World) CPUTime() time.Duration { return cpuTime() }
+
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument

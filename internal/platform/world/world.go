@@ -166,6 +166,14 @@ func InSpareTime(w World, f func()) {
 	f()
 }
 
+// CPUTime returns how much the node has used so far, on all cores. A world that can't tell seems to use all of one.
+func CPUTime(w World) time.Duration {
+	if w, ok := w.(interface{ CPUTime() time.Duration }); ok {
+		return w.CPUTime()
+	}
+	return w.Elapsed()
+}
+
 // Cores returns the most jobs that a world's Spread runs side by side.
 func Cores(w World) int {
 	if c, ok := w.(interface{ Cores() int }); ok {

@@ -30,6 +30,7 @@ type Config struct {
 	Replicas int
 	OldDisks int // tolerated when no majority of the replicas has stayed up
 	Limits   *limits.Consensus
+	Vital    bool // other groups' calls wait for it, however little it has to do: see silence.go
 
 	Log    *wal.Log
 	Memory Memory // of the node that last had this log in this process, if any
@@ -240,7 +241,15 @@ func (n *Node) FlushingFor() time.Duration {
 }
 
 // Propose appends an entry, and reports false if this node can't just now.
-func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
+func (n *Node) Propose(data []byte) bool {
+	if n.raft.Propose(data) != nil {
+		return false
+	}
+	if n.Vital {
+		n.makePromise(vitalTimeouts * n.Limits.ElectionTimeout.Get())
+	}
+	return true
+}
 
 // Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {

@@ -21,7 +21,6 @@ type election struct {
 	ledTerm      uint64
 	ledBy        int
 	leased       bool
-	promised     bool // by that leader: see silence.go
 	punctuality  punctuality
 	tickedAt     time.Duration
 	yielded      bool // our first campaign since then has met a better one
@@ -333,7 +332,11 @@ func (n *Node) checkProgress(allAnswer, couldCommit bool) {
 func (n *Node) Lacks(peer int, index uint64) bool { return n.matches()[peer] < index }
 
 // HandOver asks a peer to take over as leader.
-func (n *Node) HandOver(index int) { n.raft.TransferLeader(voterID(index)) }
+func (n *Node) HandOver(index int) {
+	n.peers[index].batched = false // it is asked only once it has every entry
+	n.release(index)
+	n.raft.TransferLeader(voterID(index))
+}
 
 // dropVainHandOver ends one to a peer that has been lost meanwhile. Raft would take no entry for up to a second.
 func (n *Node) dropVainHandOver() {

@@ -14,7 +14,9 @@ import (
 // the words come, and its own ticks, and waits several times as long as the worst of those before it campaigns.
 //
 // So a punctual leader is missed after LeastElectionTimeout, and one on a crowded machine only after more than ElectionTimeout.
-// An idle leader promises nothing, since heartbeats are most of what an idle group costs. journal/a-silent-leader.md has the figures.
+// An idle leader promises nothing, since heartbeats are most of what an idle group costs. But the registry works in short
+// bursts, while frozen services wait for it. Such a vital group's leader makes the promise with any entry, and is believed at once.
+// journal/a-silent-leader.md has the figures.
 
 const (
 	// lateFactor is how many times as late as the worst so far a word may be.
@@ -25,6 +27,8 @@ const (
 	alarmSeconds = 600
 	// steadyTicks is in how many ticks in a row the log must grow for its leader to make the promise.
 	steadyTicks = 5
+	// vitalTimeouts is for how many times ElectionTimeout an entry of a vital group prolongs it.
+	vitalTimeouts = 2
 )
 
 // promisedGap is the longest time between the words of a leader that has made the promise.
@@ -34,6 +38,7 @@ func promisedGap(l *limits.Consensus) time.Duration { return l.LeastElectionTime
 type punctuality struct {
 	needed [rememberedSeconds]time.Duration // the longest in each second, the present one first
 	second time.Duration
+	idle   bool // the last word promised no other
 
 	alarm, alarmAt time.Duration // the timeout that the false alarms call for, and when the last was
 	trustedTerm    uint64        // of the last word that promised another, if the timeout was short by then
@@ -80,23 +85,27 @@ func (p *punctuality) noteWord(now time.Duration, term uint64, promised bool, l 
 func longestTimeout(l *limits.Consensus) time.Duration { return l.ElectionTimeout.Get() * 3 / 2 }
 
 func (p *punctuality) timeout(l *limits.Consensus) time.Duration {
-	return min(max(slices.Max(p.needed[:]), p.alarm, l.LeastElectionTimeout.Get()), longestTimeout(l))
+	least := l.LeastElectionTimeout.Get()
+	if p.idle {
+		least = l.ElectionTimeout.Get()
+	}
+	return min(max(slices.Max(p.needed[:]), p.alarm, least), longestTimeout(l))
 }
 
 // timeLeader measures the silence that a leader's word has just ended.
 func (n *Node) timeLeader(term uint64, promised bool) {
 	v, now := &n.vote, n.World.Elapsed()
 	sameLeader, expected := term == v.ledTerm, 2*n.Limits.TickInterval.Get()
-	if v.promised {
+	if !v.punctuality.idle {
 		expected = promisedGap(n.Limits)
 	}
 	if sameLeader {
 		v.punctuality.noteGap(now, now-v.ledAt, expected, n.Limits)
 	}
-	if !sameLeader || !promised {
+	if !sameLeader || !promised && !n.Vital {
 		v.punctuality.need(now, n.Limits.ElectionTimeout.Get())
 	}
-	v.ledTerm, v.promised = term, promised
+	v.ledTerm, v.punctuality.idle = term, !promised
 }
 
 // timeSelf counts a tick that is overdue like a late word: what has held this replica up may have held up its leader too,
@@ -127,9 +136,13 @@ func (n *Node) reviewPromise() {
 	}
 	p.last = n.Log.Last()
 	if p.grownTicks++; p.grownTicks >= steadyTicks || n.promises() {
-		p.until = n.World.Elapsed() + n.Limits.ElectionTimeout.Get()
+		n.makePromise(n.Limits.ElectionTimeout.Get())
 	}
-	if n.promises() && !p.keeping && n.Replicas > 1 {
+}
+
+func (n *Node) makePromise(lasts time.Duration) {
+	p := &n.promise
+	if p.until = max(p.until, n.World.Elapsed()+lasts); !p.keeping && n.Replicas > 1 {
 		n.keepPromise()
 	}
 }

@@ -36,6 +36,7 @@ type Inputs struct {
 	Tenure time.Duration // for how long it has led
 	Own    Delay         // lately
 	Latest Delay         // at this tick
+	Denied time.Duration // for how long its present Denial has lasted
 	// Followers are those that could lead at once. Of equals, the first is chosen.
 	Followers []Follower
 	// Predecessor is the present delay of the replica that gave way to this leader, if one did.
@@ -75,12 +76,12 @@ func (c *Controller) Step(in Inputs, l *limits.Replica) (d Decision, giveWay boo
 			gain, d = excess, Decision{f, cause}
 		}
 	}
+	var slowFor time.Duration
 	if l.SlowBy.Reached(gain) {
-		c.slowAt = in.Tenure
+		c.slowAt, slowFor = in.Tenure, in.Tenure-c.wellAt
 	} else {
-		c.wellAt = in.Tenure
+		c.wellAt = max(c.wellAt, in.Tenure-in.Denied) // followers take some ticks to show that they would do better
 	}
-	slowFor := in.Tenure - c.wellAt
 	c.lagged = c.lagged || l.SlowFor.Reached(slowFor)
 	c.relent(in, l)
 

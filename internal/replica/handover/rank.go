@@ -91,9 +91,10 @@ type View struct {
 	Stalled   bool // some step has long lacked a majority
 	LacksRoom bool // services have been unable to grow on the disks that it hears, and might with the rest
 
-	Latest       Delay // the leader's at this tick; its record has the mean
-	Predecessor  Delay // the present delay of the replica that gave way to this leader, if one did
-	LeastBackoff int   // from Unrest
+	Latest       Delay         // the leader's at this tick; its record has the mean
+	Denied       time.Duration // see Inputs
+	Predecessor  Delay         // the present delay of the replica that gave way to this leader, if one did
+	LeastBackoff int           // from Unrest
 }
 
 // A Choice is a follower that should lead, and the leader's gravest flaw that it doesn't have.
@@ -106,7 +107,7 @@ type Choice struct {
 // Choose is called once at each tick.
 func (c *Controller) Choose(v *View, l *limits.Replica) (choice Choice, giveWay bool) {
 	flaws := v.flaws(l)
-	in := Inputs{Tenure: v.Tenure, Own: v.Records[v.Self].Delay, Latest: v.Latest, Predecessor: v.Predecessor, LeastBackoff: v.LeastBackoff}
+	in := Inputs{Tenure: v.Tenure, Own: v.Records[v.Self].Delay, Latest: v.Latest, Denied: v.Denied, Predecessor: v.Predecessor, LeastBackoff: v.LeastBackoff}
 	for _, i := range v.order(flaws) {
 		const graver = ^(Slow | OutOfZone)
 		if v.Records[i].Measured && flaws[i]&graver <= flaws[v.Self]&graver {

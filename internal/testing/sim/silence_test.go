@@ -120,3 +120,18 @@ func TestAHandOverToAFollowerThatDiesJustThenCostsLittle(t *testing.T) {
 		s.expect(s.longestWait(service, calls) < 400*time.Millisecond, "a call waited %v", s.longestWait(service, calls))
 	})
 }
+
+func TestARegistryThatFallsSilentAtAFreezeIsReplacedAtOnce(t *testing.T) {
+	scenario(t, calm(2, 5), func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.pass(10 * time.Second)
+		defer s.keepCalling(mover, 10*time.Millisecond, testservice.Task{Writes: 1})()
+		calls, leader := len(s.clients.outcomes), s.registry.leader()
+		var restart func()
+		s.when(phaseFrozen, func(*sighting) { restart = s.cutPowerOfOne(leader) })
+		s.move(mover, 1)
+		s.pass(time.Second)
+		s.expect(s.registry.leader() != leader && s.longestWait(mover, calls) < 280*time.Millisecond, "a call waited %v", s.longestWait(mover, calls))
+		restart()
+	})
+}

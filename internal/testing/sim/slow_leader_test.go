@@ -63,6 +63,27 @@ func TestASlowLeaderGivesWayOnceWhateverTheCause(t *testing.T) {
 	}
 }
 
+// Its machine has had entries to run for most of the last second, as an overloaded one has.
+func TestABusyLeaderThatIsThrottledGivesWayWithinFourPeriods(t *testing.T) {
+	busyGroup(t, 7, func(s *simulation, g *group, _ *service) {
+		for _, m := range g.members {
+			m.hardware.Floor[world.Compute] = 12 * time.Millisecond
+		}
+		s.pass(2 * time.Second)
+		first, began := g.leader(), s.Now()
+		first.hardware.Throttle = throttled.Throttle
+		for s.handOvers() == 0 && s.Now()-began < 2*time.Second {
+			s.pass(time.Millisecond)
+		}
+		s.expect(s.Now()-began < 4*throttled.Throttle, "it has led on for %v", s.Now()-began)
+		s.pass(time.Second)
+		s.expect(g.leader() != first && s.handOvers() == 1, "the lead was handed over %d times", s.handOvers())
+		for _, m := range g.members {
+			m.hardware = simworld.Hardware{}
+		}
+	})
+}
+
 func TestALeaderThatIsNoSlowerThanItsFollowersLeadsOn(t *testing.T) {
 	for name, sick := range map[string]simworld.Hardware{
 		"throttled": throttled, "slow logs": dragged(world.Sync, 200*time.Millisecond),
@@ -180,6 +201,22 @@ func TestALeaderThatIsDeniedCPUTimeHandsOverToOneThatWasLeftBehindOnlyOnceItHasC
 		}
 		s.expect(s.handOvers() == 0, "the lead was handed over %d times, and a call waited %v", s.handOvers(), s.longestWait(resident, calls))
 		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
+	})
+}
+
+// Its entries take no time to run, but four fifths of its time to send.
+func TestALeaderThatIsFullOfSendingLeadsOn(t *testing.T) {
+	scenario(t, calm(1, 7), func(s *simulation) {
+		c, tap := s.deployOn(0)[0], s.Tap
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			tap(from, to, frame)
+			s.Spend(time.Duration(len(frame)) * 330)
+		}
+		going := true
+		s.often(25*time.Millisecond, func() bool { s.ask(c, largeCall(10<<10)); return going })
+		s.pass(15 * time.Second)
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+		going = false
 	})
 }
 

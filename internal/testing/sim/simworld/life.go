@@ -65,6 +65,7 @@ type Life struct {
 	node     world.Node
 	inbox    world.Lane
 	lanes    []*lane
+	computed time.Duration
 	paused   bool
 	ended    bool
 }
@@ -121,6 +122,9 @@ func (l *Life) Elapsed() time.Duration {
 	return elapsed
 }
 
+// CPUTime is for world.CPUTime. It counts the Compute lanes, and whatever is spent.
+func (l *Life) CPUTime() time.Duration { return l.computed }
+
 // Random implements world.World.
 func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }
 
@@ -173,7 +177,11 @@ func (n *lane) After(d time.Duration, f func()) {
 func (n *lane) wake(delay time.Duration) {
 	if !n.awake && n.head < len(n.waiting) {
 		n.awake = true
-		n.life.u.After(max(delay, n.busyTo-n.life.u.now)+n.serviceTime(), n.step)
+		takes := n.serviceTime()
+		if n.work == world.Compute {
+			n.life.computed += takes
+		}
+		n.life.u.After(max(delay, n.busyTo-n.life.u.now)+takes, n.step)
 	}
 }
 
@@ -212,6 +220,7 @@ func (n *lane) runNext() {
 	u := n.life.u
 	u.spent = 0
 	f()
+	n.life.computed += u.spent
 	if n.busyTo, u.spent = u.now+u.spent, 0; n.life.AfterStep != nil {
 		n.life.AfterStep()
 	}
