@@ -28,7 +28,7 @@ const (
 	fullUse = 0.6
 	// staleWindows of DelayWindow is the age at which a flush or a round trip no longer says anything.
 	staleWindows = 2
-	// pingsPerWindow is how often a slow leader pings. Followers ping each other twice in that time.
+	// pingsPerWindow is how often a slow leader pings. Followers ping each other half as often.
 	pingsPerWindow = 10
 	// usualWindows is over how many a replica's usual delay is averaged.
 	usualWindows = 10
@@ -138,6 +138,9 @@ func (d *delays) majorityRoundTrip() (time.Duration, bool) {
 	times := make([]time.Duration, 1, grid.MaxReplicas+1) // its own is 0
 	for _, p := range d.pongs {
 		if d.fresh(p.sentAt) {
+			if p.sentAt < d.pingedAt { // the way may have become longer
+				p.roundTrip = max(p.roundTrip, d.world.Elapsed()-d.pingedAt)
+			}
 			times = append(times, p.roundTrip)
 		}
 	}
@@ -240,6 +243,6 @@ func (r *Replica) answerPing(to int, sentAt int64) {
 		if d.owed = 0; answer.Answer.NetworkNanos == 0 {
 			d.owed, d.owedTerm = sentAt, r.known.Term
 		}
-		d.pingPeers(d.window.Get() / 2)
+		d.pingPeers(2 * d.window.Get() / pingsPerWindow)
 	}
 }
