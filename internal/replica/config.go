@@ -125,7 +125,7 @@ type Tuning struct {
 	CheckpointBytes int64         // of log, after which a checkpoint is due
 	CheckpointAge   time.Duration // after which any change is due for one
 	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
-	HistoryBytes    int64         // of past checkpoints, kept for those too; with 0, a follower always runs the log
+	HistoryBytes    int64         // of past checkpoints, kept for those too, or as much as the state if that is more; with 0, a follower always runs the log
 
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration

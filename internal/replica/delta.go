@@ -23,10 +23,21 @@ type deltas struct {
 	backlog time.Duration // at the last tick, or 0 if that was no reason to catch up
 	saved   []savedAt     // the checkpoints that the store's history may have, oldest first
 
+	stuck   stuck
+	unstuck int // times in a row, since it was last level
+
 	// From when an offer is taken until the machine runs again:
 	taking    bool
 	takenAt   time.Duration
 	installed bool
+}
+
+// stuck describes a follower that can't run the log from its present state.
+type stuck struct {
+	generation int
+	since      time.Duration // or 0
+	atLeast    uint64        // the index from which it could
+	spurned    bool
 }
 
 type savedAt struct {
@@ -44,6 +55,7 @@ func newDeltas(r *Replica) *deltas {
 	d.receiver = &catchup.Receiver{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, Store: r.store, World: r.world, Lane: r.pull, Limits: l, PageBytes: r.cfg.PageBytes,
 		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event,
+		Spurned:   func() { r.control.Do(func() { d.stuck.spurned = true }) },
 		Installed: func(index uint64) { r.control.Do(func() { d.onInstalled(index) }) },
 	}
 	return d
@@ -54,17 +66,74 @@ func (d *deltas) tick() {
 	if d.backlog = 0; s.restoring {
 		return
 	}
+	d.noteEnd()
+	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
+	ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: max(r.node.Stable(), d.reaches()+1), WholeBytes: d.bytesWorth(backlog)}
+	switch {
+	case !d.mayTakePart():
+		return
+	case d.isStuck():
+		// A whole state comes faster for its size, needs no room beside the old one, and outlives its sender.
+		ask.Lag, ask.AtLeast = 0, max(ask.AtLeast, d.stuck.atLeast)
+		ask.WholeBytes = min(r.disk.storedBytes/2, r.space.Usage().Spare(diskspace.Copy)/2)
+		backlog = max(r.cfg.Limits.CatchUp.Memory.Get(), time.Duration(r.disk.storedBytes/d.bytesWorth(time.Second))*time.Second)
+	case lag == 0 || d.wouldWasteCopies(ask.WholeBytes/2):
+		if r.node.Trusted() && r.fit() {
+			d.unstuck = 0
+		}
+		return
+	case s.awaited != 0: // if its link is what is slow, a delta gains nothing, and its copies' sources won't keep them for ever
+		backlog = min(backlog, r.cfg.Limits.CatchUp.Patience.Get())
+	}
+	d.backlog = backlog
+	d.receiver.Lane.Do(func() { d.receiver.Seek(ask) })
+}
+
+// reaches returns how far the machine will get with the entries that it has been given.
+func (d *deltas) reaches() uint64 {
+	if s := &d.r.state; s.awaited != 0 {
+		return s.executed
+	}
+	return d.r.state.fed
+}
+
+func (d *deltas) noteEnd() {
 	if d.taking {
 		d.taking = false
-		r.node.ExpectState(false) // if something else has ended the fetch
-		d.gauge.Ended(now, d.takenAt, d.installed)
+		d.r.node.ExpectState(false) // if something else has ended the fetch
+		d.gauge.Ended(d.r.world.Elapsed(), d.takenAt, d.installed)
 	}
-	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
-	if lag != 0 && d.mayTakePart() {
-		d.backlog = backlog
-		ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: max(r.node.Stable(), s.fed+1)}
-		d.receiver.Lane.Do(func() { d.receiver.Seek(ask, backlog) })
+}
+
+func (d *deltas) bytesWorth(backlog time.Duration) int64 {
+	return int64(backlog.Seconds() * float64(d.r.cfg.Limits.CatchUp.WholeRate.Use()))
+}
+
+// wouldWasteCopies reports whether a follower that waits at a takeover has fetched much, which a delta might bring again.
+func (d *deltas) wouldWasteCopies(much int64) bool {
+	for _, c := range d.r.state.copies {
+		much -= c.Bytes
 	}
+	return d.r.state.awaited != 0 && much < 0
+}
+
+// mostUnstuck is how many deltas in a row may leave a follower stuck again.
+const mostUnstuck = 3
+
+// mayUnstick is asked for as long as the machine can't go on, unless from an index. It is false once the state has to be dropped for that.
+func (d *deltas) mayUnstick(atLeast uint64) bool {
+	r, l, now := d.r, &d.r.cfg.Limits.CatchUp, d.r.world.Elapsed()
+	if d.noteEnd(); !d.isStuck() {
+		d.stuck = stuck{generation: r.state.generation, since: max(1, now)}
+		d.unstuck++
+	}
+	d.stuck.atLeast = atLeast
+	worthKeeping := !l.SmallState.Undercut(r.disk.storedBytes) && d.unstuck <= mostUnstuck
+	return worthKeeping && d.mayTakePart() && !d.stuck.spurned && !d.gauge.Failed(now) && !l.Patience.Reached((now-d.stuck.since)/2)
+}
+
+func (d *deltas) isStuck() bool {
+	return d.stuck.since != 0 && d.stuck.generation == d.r.state.generation
 }
 
 // mayTakePart is true of a follower with a state and a disk that are in order.
@@ -72,7 +141,7 @@ func (d *deltas) mayTakePart() bool {
 	r := d.r
 	_, differing := r.state.inquiry.differing()
 	return r.cfg.HistoryBytes > 0 && r.cfg.Replicas > 2 && r.leader == nil && r.known.Known && !r.leaving &&
-		r.fit() && r.state.halted == nil && len(differing) == 0 && !r.space.Usage().Low()
+		!r.state.restoring && r.state.halted == nil && len(differing) == 0 && !r.space.Usage().Low()
 }
 
 // forgetHistory is called every second.
@@ -88,12 +157,15 @@ func (d *deltas) forgetHistory() {
 	if r.cfg.Limits.CatchUp.Memory.Reached(now - d.saved[0].at) {
 		upTo = d.saved[0].index
 	}
+	if r.cfg.HistoryBytes > 0 { // changes are worth keeping while they are smaller than the state
+		r.store.SetHistoryBytes(max(r.cfg.HistoryBytes, r.disk.storedBytes))
+	}
 	r.task.Do(func() { r.store.ForgetHistory(upTo) })
 }
 
 func (d *deltas) onOffer(offer catchup.Offer) {
 	r := d.r
-	if d.backlog == 0 || !d.mayTakePart() || offer.Index <= r.state.fed || r.store.Pinned() || r.stopped.Load() {
+	if d.backlog == 0 || !d.mayTakePart() || offer.Index <= d.reaches() || r.store.Pinned() || r.stopped.Load() {
 		d.receiver.Lane.Do(d.receiver.Decline)
 		return
 	}
@@ -156,7 +228,7 @@ func (d *deltas) receive(from grid.NodeID, frame []byte) {
 func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 	r, a, s := d.r, d.r.applier, &d.r.state
 	isAhead := s.applied >= ask.AtLeast && s.now.Sub(ask.Now) >= ask.Lag
-	if !d.mayTakePart() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
+	if !d.mayTakePart() || !r.fit() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
 		d.sender.Refuse(from, m)
 		return
 	}

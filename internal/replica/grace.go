@@ -18,7 +18,7 @@ import (
 //   - Otherwise CopyGrace for a copy, and ApplyGrace for its verification.
 //
 // Those that other moves have left behind don't count as serving. If one move left two replicas of seven, and the next two
-// others, the group would stop. Nor is a replica left ever further behind: see stragglers.go.
+// others, the group would stop. One that falls ever further behind takes a delta (delta.go).
 // journal/leaving-replicas-behind.md has the figures.
 
 // A replicaSet has a bit for each replica of a group.
@@ -83,7 +83,6 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 	switch {
 	case late == 0 || grace.Reached(now-a.since):
 		news = true
-	case c.stage == control.Ready_VERIFIED && late&f.stragglers != 0:
 	case c.index == 0 && f.hasSlack(done&^f.leftBehind): // to settle without a replica costs the source its disk space for longer
 		if news = short.Reached(now - a.since); !news {
 			f.reviewAt(a.since + short.Get())
@@ -100,7 +99,7 @@ func (f *observations) agree(before map[task]agreement, c task, grace *limits.Du
 func (f *observations) agreeToFreeze(before map[task]agreement, move grid.MoveID) bool {
 	verified, grace := reached(move, control.Ready_VERIFIED), &f.r.limits.ApplyGrace
 	holders := f.liveReplicas(verified)
-	if (holders&^f.leftBehind).size() < grid.Majority(len(f.statuses)) || f.stragglers&^holders != 0 {
+	if (holders &^ f.leftBehind).size() < grid.Majority(len(f.statuses)) {
 		grace = &f.r.limits.CopyGrace
 	}
 	news, _ := f.agree(before, task{move: move, stage: control.Ready_VERIFIED}, grace, verified)

@@ -68,7 +68,7 @@ func (r *Replica) sendOwnStatus() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
-	s.Lacking, s.AtTakeover, s.Squeeze = r.state.tasks.Lacking, r.state.awaited != 0, r.tellSqueeze()
+	s.Lacking, s.Squeeze = r.state.tasks.Lacking, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
 	r.tellRoom(s)
 	r.noteDone(s)
@@ -123,10 +123,8 @@ type observations struct {
 
 	reviewDue    time.Duration
 	reviewQueued bool
-	live         replicaSet // at the last review
-	leftBehind   replicaSet // see grace.go
-	stragglers   replicaSet // see stragglers.go
-	lags         [grid.MaxReplicas]lag
+	live         replicaSet            // at the last review
+	leftBehind   replicaSet            // see grace.go
 	news         *control.Observations // for the next entry
 	agreed       map[task]agreement
 	outwaited    map[grid.MoveID]replicaSet // the replicas that were not near the end of a copy when their grace for that ran out
@@ -250,7 +248,6 @@ func (f *observations) review() {
 	tasks, before := &f.r.state.tasks, f.agreed
 	f.agreed = nil
 	f.findLeftBehind(before)
-	f.findStragglers()
 	f.reviewModules(before)
 	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ replicaSet) bool {
 		_, wanted := slices.BinarySearchFunc(tasks.Copies, move, func(c host.Copy, move grid.MoveID) int { return cmp.Compare(c.Move, move) })

@@ -110,6 +110,7 @@ type state struct {
 	writePrice   uint32
 	halted       *halted     // nil unless it has stopped for the next build
 	awaited      grid.MoveID // the move whose copy the next entry is waiting for, or 0
+	awaitedAt    time.Duration
 	sought       grid.MoveID // the last of those that the puller has heard of. Its earlier word may be from before any peer had the copy
 	unread       uint64      // see progress
 	tasks        host.Tasks
@@ -398,6 +399,9 @@ func (r *Replica) onProgress(p progress) {
 	s.writePrice = p.writePrice
 	if p.checkpoint != s.checkpoint {
 		r.measureDisk()
+	}
+	if p.awaited != s.awaited {
+		s.awaitedAt = r.world.Elapsed()
 	}
 	s.checkpoint, s.awaited, s.unread, s.withheld = p.checkpoint, p.awaited, p.unread, p.withheld
 	if p.tasks != nil {

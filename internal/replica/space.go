@@ -16,7 +16,7 @@ type diskState struct {
 	measuring   bool
 	credit      *control.DiskCredit // nil while there is no state machine
 	reported    *control.DiskCredit // the last that the leader was told
-	storedBytes int64               // by the group's services
+	storedBytes int64               // by the group's services, when this replica last had a state
 	waiting     int64               // see applier.waitingBytes
 	streams     int64               // of those, in the streams to other groups
 	taken       [2]int64            // of slices, as the leader: since the last measurement, and in the time before
@@ -65,7 +65,9 @@ func (r *Replica) measureDisk() {
 				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
 			}
 			r.control.Do(func() {
-				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
+				if r.disk.measuring, r.disk.credit, r.disk.starved = false, credit, starved; known {
+					r.disk.storedBytes = stored
+				}
 				r.disk.waiting, r.disk.streams, r.disk.taken = waiting, streams, [2]int64{0, r.disk.taken[0]}
 				r.cutAgain(recutAt)
 				r.onDiskMeasured(usage)

@@ -22,6 +22,9 @@ func (r *Replica) start(index uint64) (err error) {
 	r.state = state{feeder: newFeeder(index), applied: index, checkpoint: index, halted: haltOf(a.machine)}
 	early := wal.EarlyReader{After: index}
 	var earlyTerm uint64
+	if a.host != nil {
+		r.disk.storedBytes = a.host.StoredBytes()
+	}
 	if index > 0 {
 		a.replayTo = math.MaxUint64
 		a.lane.Do(func() { a.start(0) })

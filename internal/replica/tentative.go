@@ -77,13 +77,18 @@ func (r *Replica) feed() {
 		r.applier.give(s.generation, s.committed, term, nil)
 	}
 	if base, _ := r.log.Base(); base > s.fed {
-		r.restoreIfItFits(base, "it was behind the leader's log")
+		if !r.deltas.mayUnstick(base) {
+			r.restoreIfItFits(base, "it was behind the leader's log")
+		}
 		return
 	}
 	if r.missedCopy() {
-		r.recovery.restore(s.applied+1, "it had missed the copy of a service that has moved in")
+		if !r.deltas.mayUnstick(s.applied + 1) {
+			r.recovery.restore(s.applied+1, "it had missed the copy of a service that has moved in")
+		}
 		return
 	}
+	r.deltas.stuck = stuck{}
 	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
 		return
 	}

@@ -27,6 +27,13 @@ func (t *trail) follow(now time.Duration, applied, group uint64, timeout *limits
 	}
 }
 
+// passesTakeovers is true of a replica that waits for no copy, or only for a moment and while it keeps up. One that is a little behind
+// amid moves is at some takeover most of the time.
+func (r *Replica) passesTakeovers() bool {
+	s := &r.state
+	return s.awaited == 0 || !r.trail.late && !r.limits.TakeoverWait.Reached(r.world.Elapsed()-s.awaitedAt)
+}
+
 // lagsFor says what keeps a replica behind that would otherwise be ready, if anything.
 func (r *Replica) lagsFor() string {
 	s := &r.state

@@ -129,6 +129,8 @@ type Replica struct {
 	// DiskTimeout is how long a write may take before its replica says that it isn't ready. It must outlast the writes
 	// of a disk that is only slow.
 	DiskTimeout Duration `default:"5s" draw:"3s.."`
+	// TakeoverWait is how long it may wait for the copy of one service before it does.
+	TakeoverWait Duration `default:"1500ms" draw:"1us.."`
 	// MaxDiskProofs is how many questions may wait for a disk's next probe.
 	MaxDiskProofs Count `default:"64" draw:"1.."`
 

@@ -9,6 +9,9 @@
 //  4. It checks each service against the checkpoint's total, and installs all in one step (store.Install).
 //  5. Its log skips to the new state, but no further than the stable index (consensus/skip.go).
 //
+// One that is stuck asks too: it is behind the leader's log, or has missed a copy that nobody has any more. Only if that fails does it
+// drop its state, and fetch a whole one (transfer/catchup.go).
+//
 // Until step 4 its disk is untouched, so whatever fails, it opens its old checkpoint again and replays the log. Checkpoints are
 // written only once a majority has verified them, so the disk has a whole, verified state at every moment. The follower forgets
 // nothing of its log, so one that counted goes on counting, and one that didn't is admitted by the usual rule.
@@ -63,7 +66,7 @@ func ForSender(content []byte) bool {
 // Ask returns what the message asks for, if it is such a one.
 func (m Message) Ask() (Ask, bool) {
 	r := wire.Read(m.body)
-	a := Ask{Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), oldest: r.Uint(), saved: r.Uint(), wholeBytes: int64(r.Uint())}
+	a := Ask{Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool()}
 	return a, m.kind == kindAsk && r.Err() == nil
 }
 
@@ -86,16 +89,18 @@ func Decode(content []byte) (Message, bool) {
 
 // An Ask is a follower's request for a newer state.
 type Ask struct {
-	Now     grid.Time     // of its own state
-	Lag     time.Duration // by which the peer's must be later
-	AtLeast uint64        // the lowest index that is of use
+	Now        grid.Time     // of its own state
+	Lag        time.Duration // by which the peer's must be later
+	AtLeast    uint64        // the lowest index that is of use
+	WholeBytes int64         // the most that it would fetch of services that are sent whole, for want of a history
 
 	oldest, saved uint64 // the ends of its store's history
-	wholeBytes    int64  // the largest state that it would fetch whole
+	sampled       bool   // no peer has such a history, so it will judge a larger state by its sample
 }
 
 func (a Ask) encode() []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.oldest), a.saved), a.wholeBytes)
+	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.oldest), a.saved)
+	return wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled)
 }
 
 // commonStart returns the last checkpoint of a sender's history that lies within a receiver's, or 0.
@@ -115,16 +120,20 @@ type Offer struct {
 	history []uint64
 	spared  []store.SpaceID // see Facts
 	lacking []store.SpaceID
+	sample  sample
 	audit   uint64 // see Sender.Audits
 }
 
 func (o Offer) encode() []byte {
-	return wire.Fixed(appendList(appendList(appendList(wire.Uint(nil, o.Index), o.history), o.spared), o.lacking), o.audit)
+	return wire.Fixed(o.sample.append(appendList(appendList(appendList(wire.Uint(nil, o.Index), o.history), o.spared), o.lacking)), o.audit)
 }
 
 func decodeOffer(body []byte) (Offer, bool) {
 	r := wire.Read(body)
-	o := Offer{Index: r.Uint(), history: readList[uint64](&r), spared: readList[store.SpaceID](&r), lacking: readList[store.SpaceID](&r), audit: r.Fixed()}
+	o := Offer{
+		Index: r.Uint(), history: readList[uint64](&r), spared: readList[store.SpaceID](&r), lacking: readList[store.SpaceID](&r),
+		sample: readSample(&r), audit: r.Fixed(),
+	}
 	return o, r.Err() == nil
 }
 

@@ -32,6 +32,9 @@ const (
 	maxRounds = 3
 )
 
+// latencyParts is the most round trips that a fetch may take for the next to be wider.
+const latencyParts = 4
+
 // fetching is the taking of one peer's offers, while the machine is stopped.
 type fetching struct {
 	*Receiver
@@ -45,6 +48,7 @@ type fetching struct {
 	install   *store.Install
 	renewing  bool // that has landed, and the peer has been asked for a later checkpoint
 
+	pages    int    // of the next fetch
 	number   uint64 // of the last fetch
 	earliest uint64 // the first fetch of this install
 	sentAt   time.Duration
@@ -55,6 +59,7 @@ type fetching struct {
 // writing to the store. It gives up after about as long as the backlog would have taken.
 func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) {
 	f := &fetching{Receiver: r, deadline: r.World.Elapsed() + r.Limits.Patience.Get() + worthwhile*backlog, done: done}
+	f.pages = r.Limits.Pages.Use()
 	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
 	f.take(offer, r.heardAt, r.Store.Install)
 	f.watch()
@@ -89,8 +94,15 @@ func (f *fetching) start(begin func(store.Plan) (*store.Install, error)) {
 func (f *fetching) fetchMore() {
 	next, _ := f.install.Next()
 	f.number, f.sentAt = f.number+1, f.World.Elapsed()
-	more := fetch{f.number, f.plan.Since, f.Limits.Pages.Use(), f.PageBytes, next, f.install.Outline(f.PageBytes)}
+	more := fetch{f.number, f.plan.Since, f.pages, f.PageBytes, next, f.install.Outline(f.PageBytes)}
 	f.send(grid.Bulk, more.frame(f.nonce))
+}
+
+// widen follows a fetch that has been answered in full. If much of its time went to the round trip, the next asks for more.
+func (f *fetching) widen() {
+	if f.heardAt-f.sentAt < latencyParts*f.World.RoundTrip(f.node()) {
+		f.pages = min(2*f.pages, maxPages)
+	}
 }
 
 func (f *fetching) watch() {
@@ -143,6 +155,7 @@ func (f *fetching) add(p page) {
 		f.finish(err)
 	case !complete:
 		if p.last && p.fetch == f.number {
+			f.widen()
 			f.fetchMore()
 		}
 	case len(f.install.Wrong()) > 0:

@@ -22,7 +22,8 @@ type Gauge struct {
 
 	measuredAt time.Duration
 	applied    uint64
-	perEntry   time.Duration // in the last window, or 0 if it has run none
+	perEntry   time.Duration // in the last window, or 0 if it has since run none for as long
+	window     time.Duration // how long that was
 
 	gainedAt time.Duration
 	farthest uint64 // that it has been behind since
@@ -38,6 +39,7 @@ type Gauge struct {
 // the rest would take at its present speed, and the lag from which it should catch up, or 0 if it shouldn't ask.
 //
 // A follower that applies nothing doesn't ask: it is waiting for a copy, a module or its disk, and a new state would wait too.
+// One that goes from one such wait to the next does.
 func (g *Gauge) Follow(now time.Duration, applied, commit uint64) (backlog, lag time.Duration) {
 	g.measure(now, applied, commit)
 	behind, lag := commit-min(applied, commit), g.Limits.Lag.Get()
@@ -64,11 +66,16 @@ func (g *Gauge) measure(now time.Duration, applied, commit uint64) {
 		g.measuredAt, g.applied, g.perEntry = now, applied, 0
 	case !g.Limits.Window.Reached(passed):
 	case applied == g.applied:
-		g.measuredAt, g.perEntry = now, 0
+		if passed > worthwhile*g.window {
+			g.perEntry = 0
+		}
 	default:
-		g.measuredAt, g.applied, g.perEntry = now, applied, passed/time.Duration(applied-g.applied)
+		g.measuredAt, g.applied, g.perEntry, g.window = now, applied, passed/time.Duration(applied-g.applied), passed
 	}
 }
+
+// Failed reports whether the last catch-up has, and lately.
+func (g *Gauge) Failed(now time.Duration) bool { return g.failures > 0 && now < g.restUntil }
 
 // Ended says that the machine runs again after a catch-up that began at some time.
 func (g *Gauge) Ended(now, began time.Duration, installed bool) {

@@ -20,20 +20,24 @@ type Receiver struct {
 	PageBytes int
 	// Offered must be answered with Fetch or Decline.
 	Offered func(Offer)
+	// Spurned is called when no peer has had a state that is worth fetching.
+	Spurned func()
 	// Installed is told the index of each checkpoint that has reached the disk.
 	Installed func(index uint64)
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
 
-	stage   stage
-	peer    int    // that is asked, or is next to be
-	nonce   uint64 // of this attempt, with this peer
-	ask     Ask
-	askedAt time.Duration
-	heardAt time.Duration
+	stage    stage
+	peer     int    // that is asked, or is next to be
+	nonce    uint64 // of this attempt, with this peer
+	ask      Ask
+	askedAt  time.Duration
+	soughtAt time.Duration
+	heardAt  time.Duration
 
-	refusals  int // since the last rest
+	refusals  int  // since the last rest
+	sampled   bool // see Ask
 	restUntil time.Duration
 
 	fetching *fetching
@@ -48,15 +52,18 @@ const (
 	taking        // the offer
 )
 
-// Seek is called at each tick for as long as the follower is behind, with how long its backlog would take to run.
-func (r *Receiver) Seek(ask Ask, backlog time.Duration) {
+// Seek is called at each tick for as long as the follower is behind.
+func (r *Receiver) Seek(ask Ask) {
 	now := r.World.Elapsed()
 	history, err := r.Store.History()
 	if r.stage > asking || now < r.restUntil || err != nil || r.Store.Pinned() { // a backup or a peer would lose what it is reading
 		return
 	}
-	ask.oldest, ask.saved = history[0], history[len(history)-1]
-	ask.wholeBytes = int64(backlog.Seconds() * float64(r.Limits.WholeRate.Use()))
+	if r.Limits.Patience.Reached(now - r.soughtAt) {
+		r.refusals, r.sampled = 0, false
+	}
+	r.soughtAt = now
+	ask.oldest, ask.saved, ask.sampled = history[0], history[len(history)-1], r.sampled
 	r.ask = ask
 	switch {
 	case r.stage == idle:
@@ -90,15 +97,24 @@ func (r *Receiver) end() {
 	r.stage = idle
 }
 
-// turn asks the next peer, or rests once all have been asked.
+// turn asks the next peer. Once all have refused, it asks them again for a sample, and then rests.
 func (r *Receiver) turn() {
 	r.end()
 	r.peer++
-	if r.refusals++; r.refusals < r.Replicas-1 {
+	switch r.refusals++; {
+	case r.refusals < r.Replicas-1:
 		r.begin()
-	} else {
-		r.refusals, r.restUntil = 0, r.World.Elapsed()+r.Limits.Silence.Get()
+	case !r.sampled:
+		r.refusals, r.sampled, r.ask.sampled = 0, true, true
+		r.begin()
+	default:
+		r.rest(r.Limits.Silence.Get())
 	}
+}
+
+func (r *Receiver) rest(lasts time.Duration) {
+	r.refusals, r.sampled, r.restUntil = 0, false, r.World.Elapsed()+lasts
+	r.Spurned()
 }
 
 // Receive takes a message for a receiver.
@@ -124,8 +140,27 @@ func (r *Receiver) consider(offer Offer) {
 		r.turn()
 		return
 	}
-	r.stage, r.refusals, r.heardAt = offered, 0, r.World.Elapsed()
+	if !r.worthFetching(offer) {
+		r.Event("delta declined for its size")
+		r.end()
+		r.rest(r.Limits.Patience.Get()) // each offer costs a peer a checkpoint
+		return
+	}
+	r.stage, r.refusals, r.sampled, r.heardAt = offered, 0, false, r.World.Elapsed()
 	r.Offered(offer)
+}
+
+func (r *Receiver) worthFetching(offer Offer) bool {
+	if !r.sampled || commonStart(offer.history, r.ask.oldest, r.ask.saved) != 0 {
+		return true
+	}
+	own, err := r.Store.Pin()
+	if err != nil {
+		return false
+	}
+	defer own.Close()
+	totals, err := own.Totals()
+	return err == nil && offer.sample.differingBytes(totals) <= r.ask.WholeBytes
 }
 
 // keepsCopies is false of a state that lacks a copy which we have. A move may have been committed on our word that we do.

@@ -71,7 +71,8 @@ func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
 	}
 	c.heardAt = s.World.Elapsed()
 	if c.snapshot == nil && facts.Saved >= c.wanted {
-		s.pin(c, facts)
+		ask, _ := m.Ask()
+		s.pin(c, ask, facts)
 	}
 	unstable := func(takeover uint64) bool { return facts.Stable < takeover && takeover <= c.offer.Index }
 	if c.snapshot == nil || slices.ContainsFunc(facts.Takeovers, unstable) {
@@ -81,11 +82,11 @@ func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
 	}
 }
 
-// worthSending is false of a large state whose changes are not known.
+// worthSending is false of a large state whose changes are not known, until the receiver has tried all its peers.
 func (s *Sender) worthSending(m Message, facts Facts) bool {
 	ask, _ := m.Ask()
 	history, err := s.Store.History()
-	return err == nil && (commonStart(history, ask.oldest, ask.saved) != 0 || facts.StateBytes <= ask.wholeBytes)
+	return err == nil && (commonStart(history, ask.oldest, ask.saved) != 0 || facts.StateBytes <= ask.WholeBytes || ask.sampled)
 }
 
 func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
@@ -94,7 +95,7 @@ func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
 	s.expireLater(s.session)
 }
 
-func (s *Sender) pin(c *session, facts Facts) {
+func (s *Sender) pin(c *session, ask Ask, facts Facts) {
 	snapshot, err := s.Store.Pin()
 	if err != nil {
 		return
@@ -107,6 +108,15 @@ func (s *Sender) pin(c *session, facts Facts) {
 	}
 	slices.Sort(facts.Spared)
 	c.snapshot, c.offer = snapshot, Offer{Index: snapshot.Index(), history: history, spared: facts.Spared, lacking: facts.Lacking}
+	if ask.sampled {
+		totals, err := snapshot.Totals()
+		if err != nil {
+			c.snapshot = nil
+			snapshot.Close()
+			return
+		}
+		c.offer.sample = sampleOf(totals)
+	}
 	if s.Audits {
 		c.offer.audit = audit(snapshot, facts.Spared)
 	}

@@ -66,14 +66,15 @@ func (p *Snapshot) Delta(since uint64, spared []SpaceID) (d *Delta, err error) {
 			return nil, err
 		}
 	}
-	if d.totals, err = p.totals(); err != nil {
+	if d.totals, err = p.Totals(); err != nil {
 		return nil, err
 	}
 	p.store.history.readers.Add(1)
 	return d, nil
 }
 
-func (p *Snapshot) totals() (map[SpaceID]Sum, error) {
+// Totals returns the sums that the checkpoint claims for its services.
+func (p *Snapshot) Totals() (map[SpaceID]Sum, error) {
 	totals := map[SpaceID]Sum{}
 	return totals, p.read(func(it *pebble.Iterator) {
 		it.SetBounds(totalsRange.Start, totalsRange.End)

@@ -37,7 +37,7 @@ type step struct {
 type history struct {
 	mu       sync.Mutex
 	steps    []step
-	maxBytes int64
+	maxBytes atomic.Int64
 	readers  atomic.Int32 // the deltas that are open
 }
 
@@ -94,7 +94,12 @@ func (s *Store) measureStep(t step) bool {
 	return true
 }
 
-func (s *Store) historyBudget() int64 { return min(s.history.maxBytes, s.SpareBytes()/historyShare) }
+func (s *Store) historyBudget() int64 {
+	return min(s.history.maxBytes.Load(), s.SpareBytes()/historyShare)
+}
+
+// SetHistoryBytes takes the place of [Options.HistoryBytes]. Any lane may call it.
+func (s *Store) SetHistoryBytes(bytes int64) { s.history.maxBytes.Store(bytes) }
 
 const allSteps = ^uint64(0)
 

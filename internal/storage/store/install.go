@@ -83,7 +83,7 @@ func (s *Store) install(plan Plan, again bool) (in *Install, err error) {
 		return nil, err
 	}
 	in.era = in.old.era
-	if in.oldTotals, err = in.old.totals(); err == nil {
+	if in.oldTotals, err = in.old.Totals(); err == nil {
 		err = in.describe(plan)
 	}
 	if err != nil {

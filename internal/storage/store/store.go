@@ -179,7 +179,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	}
 	s.tablePrefix = strings.TrimSuffix(fsys.PathJoin(s.dir, tableSuffix), tableSuffix)
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
-	s.history.maxBytes = o.HistoryBytes
+	s.SetHistoryBytes(o.HistoryBytes)
 	s.useSpace(*o)
 	if s.random = rand.Uint64N; o.Lockstep != nil {
 		s.random = o.Lockstep

@@ -10,9 +10,10 @@ import (
 
 // This is a model of a follower that takes a peer's checkpoint in place of running the log (replica/catchup), in a group of three.
 // All entries are committed. One of them takes a service over, and needs a copy that the leader and the follower hold, and that the
-// peer may lack. The source is gone. The follower may lose power at any moment. It checks in every state that:
+// peer may lack. Or else the follower is the one that lacks it, and waits at that entry. The source is gone. The follower may lose power at any moment,
+// or fall behind the leader's log. It checks in every state that:
 //
-//   - The follower's disk has a whole state that is verified, and a log that continues it.
+//   - The follower's disk has a whole state that is verified, and a log that continues it unless the follower has ceased to count.
 //   - No log begins after the stable index.
 //   - The follower keeps its copy until the takeover is stable, or it has one from the peer. So the service outlives the leader.
 //
@@ -34,6 +35,7 @@ func TestEachRuleForDeltasIsNeeded(t *testing.T) {
 		"skipping beyond the stable index":   skipsToStable,
 		"taking a state that lacks its copy": keepsItsCopy,
 		"offering an unstable takeover":      offersStableTakeovers,
+		"counting behind the leader's log":   distrustsItself,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := model.Search(deltas{without: rule}, firstDeltaState)
@@ -56,6 +58,7 @@ const (
 	skipsToStable
 	keepsItsCopy
 	offersStableTakeovers
+	distrustsItself
 )
 
 const lastEntry, takeoverEntry = 5, 3
@@ -76,7 +79,9 @@ type deltaState struct {
 	saved, applied int8 // the follower's checkpoint and machine
 	torn           bool // that checkpoint is no state of the group's
 	hasCopy        bool // which a checkpoint past the takeover keeps until that is stable
+	neverHeld      bool // the move has not relied on it
 	base, last     int8 // of its log
+	distrusted     bool
 	offer          deltaOffer
 }
 
@@ -100,6 +105,7 @@ func (m deltas) Next(from *deltaState, yield func(deltaStep, *deltaState)) {
 	if w.peerHasCopy {
 		holding = majority
 	}
+	step(*w == firstDeltaState, "the peer has the copy in the follower's place", func(w *deltaState) { w.peerHasCopy, w.hasCopy, w.neverHeld = true, false, true })
 	step(w.verified < majority, "an entry is verified", func(w *deltaState) { w.verified++ })
 	step(w.stable < min(w.verified, holding), "an entry becomes stable", func(w *deltaState) { w.stable++ })
 	step(!w.peerHasCopy, "the peer fetches the copy", func(w *deltaState) { w.peerHasCopy = true })
@@ -128,8 +134,12 @@ func (m deltas) Next(from *deltaState, yield func(deltaStep, *deltaState)) {
 		base = w.saved
 	}
 	step(base > w.last, fmt.Sprint("its log skips to ", base), func(w *deltaState) { w.base, w.last = base, base })
+	step(w.stable > w.last, "it is behind the leader's log, and is given a new base", func(w *deltaState) {
+		w.base, w.last, w.distrusted = w.stable, w.stable, m.without != distrustsItself
+	})
+	step(w.distrusted && w.applied >= w.base, "it counts again", func(w *deltaState) { w.distrusted = false })
 	step(w.last < lastEntry, "its log takes an entry", func(w *deltaState) { w.last++ })
-	mayRun := offer.index == 0 && w.applied < w.last && (w.applied+1 != takeoverEntry || w.hasCopy)
+	mayRun := offer.index == 0 && w.base <= w.applied && w.applied < w.last && (w.applied+1 != takeoverEntry || w.hasCopy)
 	step(mayRun, "it runs an entry", func(w *deltaState) { w.applied++ })
 	step(w.saved < w.applied && w.applied <= w.verified, "it writes a checkpoint", func(w *deltaState) { w.saved = w.applied })
 	step(true, "it loses power", func(w *deltaState) { w.applied, w.offer = w.saved, deltaOffer{} })
@@ -143,11 +153,11 @@ func (deltas) Finding(w *deltaState) string {
 		return "the follower's checkpoint is no state of the group's"
 	case w.saved > w.verified:
 		return "the follower's checkpoint is not verified"
-	case w.base > w.saved:
-		return "the follower's log doesn't continue its state"
+	case w.base > w.saved && !w.distrusted:
+		return "the follower counts, though its log doesn't continue its state"
 	case w.base > w.stable:
 		return "a log begins after the stable index"
-	case w.stable < takeoverEntry && !w.hasCopy:
+	case w.stable < takeoverEntry && !w.hasCopy && !w.neverHeld:
 		return "the follower has given up a copy that its group may need"
 	}
 	return ""

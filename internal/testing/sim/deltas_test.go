@@ -201,3 +201,134 @@ func TestASlowFollowerKeepsACopyThatItsPeerLacks(t *testing.T) {
 		stop()
 	})
 }
+
+// stuckShape keeps little of the log, and takes no state for small.
+func stuckShape(groups, replicas int) setup {
+	shape := calm(groups, replicas)
+	shape.limits = func(l *limits.Set) { l.CatchUp.SmallState.Set(1) }
+	return shape
+}
+
+// leaveBehindTheLog has a follower miss writes to a service, until no log has them all. Then it returns.
+func (s *simulation) leaveBehindTheLog(g *group, written *service, lasts time.Duration, remove func(*member) func()) *member {
+	s.awaitCalls()
+	s.pass(time.Minute) // until all have a checkpoint
+	m := s.follower(g)
+	defer remove(m)()
+	for range 40 {
+		s.outcomeOf(s.ask(written, testservice.Task{Keys: 20, Writes: 1, ValueBytes: 500}))
+		s.outcomeOf(s.ask(written, largeCall(64<<10)))
+	}
+	s.pass(lasts)
+	return m
+}
+
+func TestAFollowerThatIsBehindTheLeadersLogFetchesOnlyWhatDiffers(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		written int // of a small and a large service
+		away    time.Duration
+		event   string
+	}{
+		"a peer knows what has changed": {1, 3 * time.Second, "delta installed"},
+		"a small service has changed":   {0, 2 * time.Minute, "delta without a history"},
+		"most of the state has":         {1, 2 * time.Minute, "delta declined for its size"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, stuckShape(1, 5), func(s *simulation) {
+				services, g := s.deployOn(0, 0), s.groups[0]
+				s.fill(services[1], deltaStateBytes)
+				s.leaveBehindTheLog(g, services[c.written], c.away, s.killOne)
+				sent := s.countDeltas()
+				s.expectEvent("log rebased")
+				s.expectEvent(c.event)
+				if s.await(waitLimit, s.unreadyReplicas); s.reached["event: delta declined for its size"] == 0 {
+					s.expectNoneSentItsState(sent, g, deltaStateBytes/4)
+				}
+			})
+		})
+	}
+}
+
+// A follower that had counted is cut off until it is behind the leader's log. It keeps its old state, and must not count with that.
+func TestAFollowerDoesNotCountUntilItsDeltaHasClosedTheGapInItsLog(t *testing.T) {
+	scenario(t, stuckShape(1, 5), func(s *simulation) {
+		service, g := s.deployOn(0)[0], s.groups[0]
+		s.fill(service, deltaStateBytes)
+		m := s.leaveBehindTheLog(g, service, 3*time.Second, s.cutOff)
+		m.hardware.Latency = 50 * time.Millisecond
+		for deadline := s.Now() + 10*time.Second; s.reached["event: delta installed"] == 0; s.pass(time.Millisecond) {
+			s.expect(s.Now() < deadline, "it has installed no delta")
+			s.expect(s.reached["event: delta begun"] == 0 || m.replica.Health().Role == "recovering", "it counts: %v", m)
+		}
+	})
+}
+
+func TestAStuckFollowerThatGetsNoDeltaFetchesAWholeState(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(s *simulation, m *member) (undo func()){
+		"it has no other follower": func(s *simulation, m *member) func() {
+			return s.killOne(except(except(m.group.members, m), m.group.leader())[0])
+		},
+		"its sender is lost": func(s *simulation, m *member) func() {
+			s.expectEvent("delta begun")
+			return s.killOne(except(except(m.group.members, m), m.group.leader())[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, stuckShape(1, 3), func(s *simulation) {
+				service := s.deployOn(0)[0]
+				s.fill(service, deltaStateBytes)
+				m := s.leaveBehindTheLog(s.groups[0], service, 3*time.Second, s.killOne)
+				m.hardware.Latency = 50 * time.Millisecond
+				s.expectEvent("log rebased")
+				defer hinder(s, m)()
+				s.await(15*time.Second, m.behind)
+				s.needs(s.reached["event: catch-up done"] > 0)
+			})
+		})
+	}
+}
+
+func TestAFollowerThatHasMissedACopyFetchesOnlyThatService(t *testing.T) {
+	scenario(t, stuckShape(2, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[0]
+		s.fill(services[0], deltaStateBytes)
+		s.fill(services[1], deltaStateBytes/4)
+		s.awaitCalls()
+		s.pass(time.Minute)
+		m := s.follower(g)
+		m.kill()
+		s.move(services[1], 0)
+		s.pass(2 * time.Minute)
+		sent := s.countDeltas()
+		m.start()
+		s.expectEvent("waited for a copy")
+		s.await(waitLimit, m.behind)
+		s.expect(s.reached["event: delta installed"] > 0, "it has fetched no delta")
+		s.expectNoneSentItsState(sent, g, deltaStateBytes/2)
+	})
+}
+
+// It is far away, and fetches few copies ahead, so one takeover after another would take far longer.
+func TestAFollowerThatReturnsAfterManyMovesTakesThemInOneDelta(t *testing.T) {
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(1 << 10); l.Replica.MaxLaterCopies.Set(1) }
+	scenario(t, shape, func(s *simulation) {
+		g, movers := s.groups[1], s.deployOn(make([]grid.GroupID, 60)...)
+		for _, c := range movers {
+			s.fill(c, 4<<10)
+			s.awaitCalls()
+		}
+		m := s.follower(g)
+		m.kill()
+		for _, c := range movers {
+			s.move(c, g.id)
+		}
+		m.hardware.Latency = 200 * time.Millisecond
+		m.start()
+		returned := s.Now()
+		s.await(waitLimit, m.behind)
+		s.expect(s.Now()-returned < 6*time.Second && s.reached["event: catch-up begun"] == 0, "it was level after %v", s.Now()-returned)
+	})
+}

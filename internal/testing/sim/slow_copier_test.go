@@ -16,18 +16,12 @@ import (
 // S1280: a move begins every second, and a follower needs far longer for each copy. So it goes from one takeover to the next, and waits at each.
 func TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
-		return
-	}
 	expectASlowCopierReady(t, func(*simulation, *member) {})
 }
 
 // Its leader knows it to be slow, and gives it no time for a copy.
 func TestASlowCopierWithASlowDiskBecomesReadyAmidMoves(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
-		return
-	}
 	expectASlowCopierReady(t, func(s *simulation, m *member) {
 		m.hardware.Floor[world.Sync] = 100 * time.Millisecond
 		s.After(30*time.Second, func() {
@@ -50,9 +44,6 @@ func TestAFollowerThatCannotCarryTheMovesBecomesReadyAmidThem(t *testing.T) {
 // It is admitted only once it has passed all takeovers.
 func TestASlowCopierThatHasRestartedBecomesReadyAmidMoves(t *testing.T) {
 	slow.Only(t)
-	if knownbug.Open(t, "S1280", `in 1m0s the follower was ready for`) {
-		return
-	}
 	expectASlowCopierReady(t, func(s *simulation, m *member) { s.After(5*time.Second, s.killOne(m)) })
 }
 
@@ -85,9 +76,9 @@ func expectASlowCopierReady(t *testing.T, hinder func(*simulation, *member)) {
 
 // P1640: once a move had left such a follower behind, each further one waited for it.
 func TestMovesOneAfterAnotherDoNotWaitForOneSlowFollowerOfFive(t *testing.T) {
-	for name, between := range map[string]func(*simulation){
-		"that has caught up":        func(s *simulation) { s.await(waitLimit, s.unreadyReplicas) },
-		"that is at the first copy": func(*simulation) {},
+	for name, between := range map[string]func(*simulation, *member){
+		"that has caught up":        func(s *simulation, follower *member) { s.await(waitLimit, follower.behind) },
+		"that is at the first copy": func(*simulation, *member) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withASlowCopier(t, 3, 320<<10, func(s *simulation, follower *member, movers []*service) {
@@ -96,8 +87,8 @@ func TestMovesOneAfterAnotherDoNotWaitForOneSlowFollowerOfFive(t *testing.T) {
 					s.move(c, follower.group.id)
 					s.expect(s.Now()-began < time.Second, "move %d took %v", i+1, s.Now()-began)
 					s.pass(2 * time.Second)
-					s.expect(s.unreadyReplicas() != "", "the follower was not left behind")
-					between(s)
+					s.expect(follower.behind() != "", "the follower was not left behind")
+					between(s, follower)
 				}
 			})
 		})
@@ -112,7 +103,7 @@ func TestAFollowerThatWasLeftBehindReadsItsCopiesBackAtOnce(t *testing.T) {
 		for _, c := range movers {
 			s.move(c, follower.group.id)
 			began := s.Now()
-			s.await(waitLimit, s.unreadyReplicas)
+			s.await(waitLimit, follower.behind)
 			unready += s.Now() - began
 		}
 		s.expect(unready < 1500*time.Millisecond, "after four moves the follower was not ready for %v in all", unready)
@@ -125,11 +116,8 @@ func TestMovesDoNotWaitForAFollowerThatIsAFewSecondsBehind(t *testing.T) {
 	expectQuickMoves(t, 6, 160<<10)
 }
 
-// This one can't carry the moves, and is a straggler after ten seconds.
+// This one can't carry the moves.
 func TestALongRunOfMovesDoesNotWaitForOneSlowFollowerOfFive(t *testing.T) {
-	if knownbug.Open(t, "P1901", `move \d+ took`) {
-		return
-	}
 	expectQuickMoves(t, 16, 320<<10)
 }
 
@@ -142,6 +130,12 @@ func expectQuickMoves(t *testing.T, services, bytes int) {
 			s.pass(time.Second)
 		}
 	})
+}
+
+// behind is empty if a replica is ready, and waits at no takeover.
+func (m *member) behind() string {
+	h := m.replica.Health()
+	return unless(h.Ready && h.WaitingFor == "", m.String())
 }
 
 // withASlowCopier has services in one group, and in another a follower that copies them slowly.

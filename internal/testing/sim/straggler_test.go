@@ -18,24 +18,6 @@ func TestAFollowerThatWasLeftBehindDoesNotLoseGroundWhileMovesKeepComing(t *test
 	leaveAFollowerBehind(t, 200, 400*time.Millisecond, 5*time.Second, func(*limits.Set) {})
 }
 
-// This follower can't carry the moves, though it fetches ahead. If they waited for it only as long as for a verification, it would never catch up.
-func TestAStragglerIsGivenTheGraceForACopy(t *testing.T) {
-	slow.Only(t)
-	withASlowCopier(t, 24, 320<<10, func(s *simulation, follower *member, movers []*service) {
-		var ahead []uint64 // the leader's index after each move that the follower has yet to pass
-		var behind []int
-		for _, c := range movers {
-			s.move(c, follower.group.id)
-			ahead = append(ahead, s.awaitLeader(follower.group).replica.Health().Applied)
-			s.pass(time.Second)
-			ahead = slices.DeleteFunc(ahead, func(index uint64) bool { return index <= follower.replica.Health().Applied })
-			behind = append(behind, len(ahead))
-		}
-		s.needs(slices.Max(behind[:8]) >= 4)
-		s.expect(slices.Max(behind) <= 8 && slices.Min(behind[8:]) <= 2, "after each move, the follower was so many behind: %v", behind)
-	})
-}
-
 func TestAFollowerThatFetchesAheadNeedsNoGraceForAVerification(t *testing.T) {
 	slow.Only(t)
 	leaveAFollowerBehind(t, 250, 400*time.Millisecond, 5*time.Second, func(l *limits.Set) { l.Replica.ApplyGrace.Set(time.Millisecond) })

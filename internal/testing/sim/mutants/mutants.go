@@ -116,6 +116,16 @@ var mutants = []mutant{
 		"return facts.Stable < takeover &&",
 		"return false &&",
 	}}},
+	{"count-behind-the-leaders-log", []edit{{
+		"internal/replica/consensus/consensus.go",
+		"m.Snapshot.Metadata.GetTerm())\n		n.Distrust()\n",
+		"m.Snapshot.Metadata.GetTerm())\n",
+	}}},
+	{"wait-for-a-delta-for-ever", []edit{{
+		"internal/replica/delta.go",
+		"return worthKeeping && d.mayTakePart() &&",
+		"return worthKeeping || d.mayTakePart() &&",
+	}}},
 	{"outline-no-keys", []edit{{
 		"internal/storage/store/outline.go",
 		"o.add(key, digestOf(value, present))",

@@ -47,6 +47,8 @@ var scenarios = map[string]scenario{
 	"skip-beyond-the-state":                  {"./internal/replica/consensus", "TestALogSkipsNoFurtherThanItsStateOrTheStableIndex"},
 	"take-a-state-that-lacks-a-copy":         {simPackage, "TestASlowFollowerKeepsACopyThatItsPeerLacks"},
 	"offer-an-unstable-takeover":             {"./internal/replica/catchup", "TestAStateIsOfferedOnlyOnceItsTakeoversAreStable"},
+	"count-behind-the-leaders-log":           {simPackage, "TestAFollowerDoesNotCountUntilItsDeltaHasClosedTheGapInItsLog"},
+	"wait-for-a-delta-for-ever":              {simPackage, "TestAStuckFollowerThatGetsNoDeltaFetchesAWholeState"},
 	"outline-no-keys":                        {"./internal/storage/store", "TestADeltaBringsOnlyWhatHasChanged"},
 	"install-without-the-totals":             {"./internal/storage/store", "TestADeltaThatDoesNotAddUpIsNotInstalled"},
 	"install-in-two-steps":                   {"./internal/storage/store", "TestAPowerCutDuringAnInstallLeavesOneCheckpointOrTheOther"},
