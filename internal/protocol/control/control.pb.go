@@ -3882,7 +3882,6 @@ type ReplicaStatus struct {
 	Staged        []uint64               `protobuf:"varint,300,rep,packed,name=staged,proto3" json:"staged,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
 	Lacking       []uint64               `protobuf:"varint,83,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                           // the source's writes are coming, or all have, and it has no verified copy
-	AtTakeover    bool                   `protobuf:"varint,670,opt,name=at_takeover,json=atTakeover,proto3" json:"at_takeover,omitempty"`         // it applies nothing until it has one of those
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
@@ -4071,13 +4070,6 @@ func (x *ReplicaStatus) GetLacking() []uint64 {
 		return x.Lacking
 	}
 	return nil
-}
-
-func (x *ReplicaStatus) GetAtTakeover() bool {
-	if x != nil {
-		return x.AtTakeover
-	}
-	return false
 }
 
 func (x *ReplicaStatus) GetVerifiedBytes() int64 {
@@ -8295,7 +8287,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xcd\n" +
+	"compaction\"\xab\n" +
 	"\n" +
 	"\rReplicaStatus\x12\"\n" +
 	"\froom_percent\x18\xaf\x02 \x01(\rR\vroomPercent\x12\x19\n" +
@@ -8319,9 +8311,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x17\n" +
 	"\x06staged\x18\xac\x02 \x03(\x04R\x06staged\x12\x18\n" +
 	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12\x18\n" +
-	"\alacking\x18S \x03(\x04R\alacking\x12 \n" +
-	"\vat_takeover\x18\x9e\x05 \x01(\bR\n" +
-	"atTakeover\x12%\n" +
+	"\alacking\x18S \x03(\x04R\alacking\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
