@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/protocol/grid"
@@ -23,13 +24,17 @@ type deltas struct {
 	backlog time.Duration // at the last tick, or 0 if that was no reason to catch up
 	saved   []savedAt     // the checkpoints that the store's history may have, oldest first
 
-	stuck   stuck
-	unstuck int // times in a row, since it was last level
+	commit   uint64 // the group's
+	commitAt time.Duration
+	seeking  atomic.Bool // the receiver has yet to take the last tick's ask
+	stuck    stuck
+	unstuck  int // times in a row, since it was last level
 
 	// From when an offer is taken until the machine runs again:
-	taking    bool
-	takenAt   time.Duration
-	installed bool
+	taking     bool
+	takenAt    time.Duration
+	installed  bool
+	senderLost bool
 }
 
 // stuck describes a follower that can't run the log from its present state.
@@ -63,12 +68,16 @@ func newDeltas(r *Replica) *deltas {
 
 func (d *deltas) tick() {
 	r, s, now := d.r, &d.r.state, d.r.world.Elapsed()
+	if commit := r.node.GroupCommit(); commit != d.commit {
+		d.commit, d.commitAt = commit, now
+	}
+	d.receiver.GroupStands.Store(r.cfg.Limits.CatchUp.Silence.Reached(now - d.commitAt))
 	if d.backlog = 0; s.restoring {
 		return
 	}
 	d.noteEnd()
 	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
-	ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: max(r.node.Stable(), d.reaches()+1), WholeBytes: d.bytesWorth(backlog)}
+	ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: d.reaches() + 1, Stable: r.node.Stable(), WholeBytes: d.bytesWorth(backlog)}
 	switch {
 	case !d.mayTakePart():
 		return
@@ -86,7 +95,12 @@ func (d *deltas) tick() {
 		backlog = min(backlog, r.cfg.Limits.CatchUp.Patience.Get())
 	}
 	d.backlog = backlog
-	d.receiver.Lane.Do(func() { d.receiver.Seek(ask) })
+	if !d.seeking.Swap(true) { // or a slow lane would have time for nothing else
+		d.receiver.Lane.Do(func() {
+			d.seeking.Store(false)
+			d.receiver.Seek(ask)
+		})
+	}
 }
 
 // reaches returns how far the machine will get with the entries that it has been given.
@@ -101,7 +115,11 @@ func (d *deltas) noteEnd() {
 	if d.taking {
 		d.taking = false
 		d.r.node.ExpectState(false) // if something else has ended the fetch
-		d.gauge.Ended(d.r.world.Elapsed(), d.takenAt, d.installed)
+		if d.senderLost && !d.installed {
+			d.gauge.Interrupted(d.r.world.Elapsed(), d.takenAt)
+		} else {
+			d.gauge.Ended(d.r.world.Elapsed(), d.takenAt, d.installed)
+		}
 	}
 }
 
@@ -172,12 +190,15 @@ func (d *deltas) onOffer(offer catchup.Offer) {
 	r.cfg.Log.Info("fetching a peer's changes, in place of running the log", "index", r.state.applied, "theirs", offer.Index, "backlog", d.backlog)
 	r.cfg.Event("delta begun")
 	backlog, began := d.backlog, r.world.Elapsed()
-	d.taking, d.takenAt, d.installed = true, began, false
+	d.taking, d.takenAt, d.installed, d.senderLost = true, began, false, false
 	r.node.ExpectState(true)
 	r.recovery.reopenState("state opened after a delta", func(done func()) {
 		d.receiver.Fetch(offer, backlog, func(result catchup.Result) {
 			d.report(result, r.world.Elapsed()-began)
-			r.control.Do(func() { r.node.ExpectState(false) })
+			r.control.Do(func() {
+				d.senderLost = errors.Is(result.Err, catchup.ErrLost)
+				r.node.ExpectState(false)
+			})
 			done()
 		})
 	})
@@ -193,7 +214,8 @@ func (d *deltas) onInstalled(index uint64) {
 
 // report may be called from any lane.
 func (d *deltas) report(result catchup.Result, took time.Duration) {
-	log := d.r.cfg.Log.With("peer", result.Peer, "rounds", result.Rounds, "whole", result.Whole, "mib", result.Bytes>>20, "ms", took.Milliseconds())
+	log := d.r.cfg.Log.With("peer", result.Peer, "rounds", result.Rounds, "whole", result.Whole, "mib", result.Bytes>>20, "ms", took.Milliseconds(),
+		"ms_awaiting_checkpoints", result.Waited.Milliseconds())
 	switch err := result.Err; {
 	case err == nil:
 		log.Info("installed a peer's changes")
@@ -227,7 +249,7 @@ func (d *deltas) receive(from grid.NodeID, frame []byte) {
 // onAsk gathers the sender's facts from the control lane and then the machine lane.
 func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 	r, a, s := d.r, d.r.applier, &d.r.state
-	isAhead := s.applied >= ask.AtLeast && s.now.Sub(ask.Now) >= ask.Lag
+	isAhead := s.applied >= max(ask.AtLeast, ask.Stable) && s.now.Sub(ask.Now) >= ask.Lag
 	if !d.mayTakePart() || !r.fit() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
 		d.sender.Refuse(from, m)
 		return
@@ -239,6 +261,7 @@ func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 			return
 		}
 		facts.Index, facts.Saved, facts.Takeovers = a.machine.Index(), a.saved, a.tasks.Reached
+		facts.Unverified = a.cutDue || a.held != nil
 		if a.host != nil {
 			facts.Spared, facts.Lacking = a.host.CopySpaces()
 			facts.Spared = slices.AppendSeq(facts.Spared, maps.Values(a.tasks.Kept))

@@ -303,7 +303,10 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 
 // Lost implements world.Node.
 func (r *Replica) Lost(peer grid.NodeID) {
-	r.puller.Lane.Do(func() { r.puller.Lost(peer) })
+	r.puller.Lane.Do(func() {
+		r.puller.Lost(peer)
+		r.deltas.receiver.Lost(peer)
+	})
 	r.control.Do(func() {
 		if peer.Group == r.cfg.Self.Group {
 			r.node.Lost(int(peer.Index))

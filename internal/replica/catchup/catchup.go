@@ -66,7 +66,10 @@ func ForSender(content []byte) bool {
 // Ask returns what the message asks for, if it is such a one.
 func (m Message) Ask() (Ask, bool) {
 	r := wire.Read(m.body)
-	a := Ask{Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool()}
+	a := Ask{
+		Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), Stable: r.Uint(),
+		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(),
+	}
 	return a, m.kind == kindAsk && r.Err() == nil
 }
 
@@ -92,6 +95,7 @@ type Ask struct {
 	Now        grid.Time     // of its own state
 	Lag        time.Duration // by which the peer's must be later
 	AtLeast    uint64        // the lowest index that is of use
+	Stable     uint64        // a peer that has yet to reach this is behind too
 	WholeBytes int64         // the most that it would fetch of services that are sent whole, for want of a history
 
 	oldest, saved uint64 // the ends of its store's history
@@ -99,7 +103,7 @@ type Ask struct {
 }
 
 func (a Ask) encode() []byte {
-	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.oldest), a.saved)
+	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.Stable), a.oldest), a.saved)
 	return wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled)
 }
 

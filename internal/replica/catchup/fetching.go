@@ -10,9 +10,11 @@ import (
 	"meridian/internal/storage/store"
 )
 
+// ErrLost ends a catch-up whose sender has probably died.
+var ErrLost = errors.New("the peer has fallen silent, or its connection has broken")
+
 var (
 	errRefused = errors.New("the peer no longer offers its state")
-	errSilent  = errors.New("the peer has fallen silent")
 	errSlow    = errors.New("the log could have been replayed by now")
 )
 
@@ -20,9 +22,10 @@ var (
 type Result struct {
 	Peer   uint16
 	Bytes  int64
-	Whole  bool  // some services that had only changed were sent whole
-	Rounds int   // that were installed. With none, the disk has its old checkpoint
-	Err    error // of the last that was tried
+	Whole  bool          // some services that had only changed were sent whole
+	Rounds int           // that were installed. With none, the disk has its old checkpoint
+	Waited time.Duration // for the peer's checkpoints
+	Err    error         // of the last that was tried
 }
 
 // The group goes on during a round, and a follower that has little time to spare makes up for that only slowly. So a round that has
@@ -59,7 +62,7 @@ type fetching struct {
 // writing to the store. It gives up after about as long as the backlog would have taken.
 func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) {
 	f := &fetching{Receiver: r, deadline: r.World.Elapsed() + r.Limits.Patience.Get() + worthwhile*backlog, done: done}
-	f.pages = r.Limits.Pages.Use()
+	f.pages, f.result.Waited = r.Limits.Pages.Use(), r.heardAt-r.askedAt
 	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
 	f.take(offer, r.heardAt, r.Store.Install)
 	f.watch()
@@ -111,10 +114,10 @@ func (f *fetching) watch() {
 		case f.fetching != f:
 			return
 		case f.Limits.Patience.Reached(now - f.heardAt):
-			f.finish(errSilent)
+			f.finish(ErrLost)
 		case now >= f.deadline:
 			f.finish(errSlow)
-		case f.renewing && now-f.heardAt > f.heardAt-f.offeredAt: // as long as the round has taken
+		case f.renewing && (f.GroupStands.Load() || now-f.heardAt > f.heardAt-f.offeredAt): // as long as the round has taken
 			f.finish(nil)
 		case f.renewing:
 			f.send(grid.Urgent, frame(kindAsk, f.nonce, f.ask.encode()))
@@ -134,6 +137,7 @@ func (f *fetching) receive(m Message) {
 		f.finish(errRefused)
 	case m.kind == kindOffer && f.renewing:
 		if offer, valid := decodeOffer(m.body); valid && f.keepsCopies(offer) {
+			f.result.Waited += f.World.Elapsed() - f.heardAt
 			f.take(offer, f.World.Elapsed(), f.install.Again)
 		} else {
 			f.finish(nil)
@@ -177,7 +181,7 @@ func (f *fetching) land() {
 	f.checkAudit()
 	f.Installed(f.offer.Index)
 	f.result.Rounds, f.heardAt = f.result.Rounds+1, f.World.Elapsed()
-	if f.result.Rounds >= maxRounds || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
+	if f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
 		f.finish(nil)
 		return
 	}

@@ -29,10 +29,11 @@ type Gauge struct {
 	farthest uint64 // that it has been behind since
 	chronic  bool   // when it last asked
 
-	endedAt   time.Duration // the last catch-up, if that worked, or 0
-	took      time.Duration // that one, if it made up for a chronic lag. Otherwise the next will be shorter
-	failures  int           // in a row
-	restUntil time.Duration
+	endedAt     time.Duration // the last catch-up, if that worked, or 0
+	took        time.Duration // that one, if it made up for a chronic lag. Otherwise the next will be shorter
+	failures    int           // in a row
+	interrupted bool          // since the last that worked
+	restUntil   time.Duration
 }
 
 // Follow is called at each tick, with how far the follower has applied the log and how far that is committed. It returns how long
@@ -66,7 +67,7 @@ func (g *Gauge) measure(now time.Duration, applied, commit uint64) {
 		g.measuredAt, g.applied, g.perEntry = now, applied, 0
 	case !g.Limits.Window.Reached(passed):
 	case applied == g.applied:
-		if passed > worthwhile*g.window {
+		if passed > min(worthwhile*g.window, g.Limits.Patience.Get()) {
 			g.perEntry = 0
 		}
 	default:
@@ -77,11 +78,19 @@ func (g *Gauge) measure(now time.Duration, applied, commit uint64) {
 // Failed reports whether the last catch-up has, and lately.
 func (g *Gauge) Failed(now time.Duration) bool { return g.failures > 0 && now < g.restUntil }
 
+// Interrupted is Ended for one that has lost its sender. Unless the last did too, that is no reason to wait before asking another.
+func (g *Gauge) Interrupted(now, began time.Duration) {
+	if g.interrupted {
+		g.Ended(now, began, false)
+	}
+	g.applied, g.interrupted = 0, true
+}
+
 // Ended says that the machine runs again after a catch-up that began at some time.
 func (g *Gauge) Ended(now, began time.Duration, installed bool) {
 	g.applied, g.endedAt, g.took, g.restUntil = 0, 0, 0, now+worthwhile*(now-began)
 	if installed {
-		if g.endedAt, g.failures = now, 0; g.chronic {
+		if g.endedAt, g.failures, g.interrupted = now, 0, false; g.chronic {
 			g.took = now - began
 		}
 		return

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/platform/limits"
@@ -27,6 +28,9 @@ type Receiver struct {
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
+
+	// GroupStands says that nothing is being committed. Then another round would bring nothing, and calls may be waiting for this replica.
+	GroupStands atomic.Bool
 
 	stage    stage
 	peer     int    // that is asked, or is next to be
@@ -172,6 +176,16 @@ func (r *Receiver) keepsCopies(offer Offer) bool {
 		}
 	}
 	return true
+}
+
+// Lost takes the hint that the connection to a peer has broken.
+func (r *Receiver) Lost(peer grid.NodeID) {
+	switch {
+	case r.stage == asking && peer == r.node():
+		r.turn()
+	case r.stage == taking && peer == r.node():
+		r.fetching.finish(ErrLost)
+	}
 }
 
 // Decline answers an offer.

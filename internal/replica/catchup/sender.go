@@ -16,6 +16,7 @@ type Facts struct {
 	Stable       uint64
 	Takeovers    []uint64 // the indices of those that are not settled
 	StateBytes   int64    // about
+	Unverified   bool     // a checkpoint waits for its entry to be committed or verified
 
 	// Spared lists the copies that depend on no entry of this group's log, so that a receiver can keep its own.
 	Spared []store.SpaceID
@@ -42,7 +43,8 @@ type session struct {
 	peer    grid.NodeID
 	nonce   uint64
 	heardAt time.Duration
-	wanted  uint64 // the lowest index of the checkpoint
+	heldAt  time.Duration // when the checkpoint last was not waiting to be verified
+	wanted  uint64        // the lowest index of the checkpoint
 
 	snapshot *store.Snapshot // nil until that is written
 	offer    Offer
@@ -69,9 +71,15 @@ func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
 		s.Refuse(from, m)
 		return
 	}
-	c.heardAt = s.World.Elapsed()
+	if c.heardAt = s.World.Elapsed(); !facts.Unverified {
+		c.heldAt = c.heardAt
+	}
+	ask, _ := m.Ask()
+	// A group that needs the receiver verifies nothing more, so the checkpoint may never be written. The last one may spare it most of its replay.
+	if c.snapshot == nil && s.Limits.Window.Reached(c.heardAt-c.heldAt) && ask.Stable != 0 && facts.Saved >= max(ask.AtLeast, (ask.AtLeast+facts.Index)/2) {
+		c.wanted = min(c.wanted, facts.Saved)
+	}
 	if c.snapshot == nil && facts.Saved >= c.wanted {
-		ask, _ := m.Ask()
 		s.pin(c, ask, facts)
 	}
 	unstable := func(takeover uint64) bool { return facts.Stable < takeover && takeover <= c.offer.Index }
@@ -90,7 +98,7 @@ func (s *Sender) worthSending(m Message, facts Facts) bool {
 }
 
 func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
-	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index}
+	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index, heldAt: s.World.Elapsed()}
 	s.NeedCheckpoint(facts.Index)
 	s.expireLater(s.session)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -330,5 +331,43 @@ func TestAFollowerThatReturnsAfterManyMovesTakesThemInOneDelta(t *testing.T) {
 		returned := s.Now()
 		s.await(waitLimit, m.behind)
 		s.expect(s.Now()-returned < 6*time.Second && s.reached["event: catch-up begun"] == 0, "it was level after %v", s.Now()-returned)
+	})
+}
+
+// Without it the group verifies nothing, so no peer can write another checkpoint.
+func TestAFollowerThatItsGroupWaitsForTakesAPeersLastCheckpoint(t *testing.T) {
+	scenario(t, deltaShape(1, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 0), s.groups[0]
+		stop := s.keepFull(g, services[0])
+		followers := except(g.members, g.leader())
+		late := followers[0]
+		late.hardware.Hung = []string{"machine"}
+		s.pass(15 * time.Second)
+		stop()
+		defer s.killOne(followers[1])()
+		defer s.killOne(followers[2])()
+		call := s.ask(services[1], testservice.Task{})
+		s.pass(200 * time.Millisecond)
+		late.hardware.Hung = nil
+		s.expect(s.outcomeOf(call).waited < 7*time.Second, "a call waited %v for a replay", s.outcomeOf(call).waited)
+	})
+}
+
+func TestAFollowerWhoseSenderDiesAsksAnotherAtOnce(t *testing.T) {
+	scenario(t, deltaShape(1, 5), func(s *simulation) {
+		g := s.groups[0]
+		defer s.keepFull(g, s.deployOn(0)[0])()
+		m := s.follower(g)
+		m.kill()
+		s.pass(10 * time.Second)
+		sent := s.countDeltas()
+		m.start()
+		for deadline := s.Now() + 5*time.Second; s.reached["event: delta begun"] == 0; s.pass(100 * time.Microsecond) {
+			s.expect(s.Now() < deadline, "it has begun no delta")
+		}
+		sender, lostAt := slices.MaxFunc(except(g.members, m), func(a, b *member) int { return sent[a.id] - sent[b.id] }), s.Now()
+		defer s.killOne(sender)()
+		s.await(waitLimit, m.trails)
+		s.expect(s.Now()-lostAt < 3*time.Second, "it was level after %v", s.Now()-lostAt)
 	})
 }
