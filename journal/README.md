@@ -147,6 +147,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [slow-leaders](slow-leaders.md): one rule by which a leader gives way, whatever slows it.
+- [denied-or-full](denied-or-full.md): the CPU time that tells a throttled leader from a full one.
 - [a-silent-leader](a-silent-leader.md): an election timeout that follows how punctual the leader has been.
 - [ranking-leaders](ranking-leaders.md): one record for each replica, and one order of the reasons to give way.
 - [stolen-time](stolen-time.md): handing over the lead from a machine that is denied CPU time.

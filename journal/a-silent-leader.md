@@ -62,5 +62,15 @@ The builds of the last column also had other changes of the same day, among them
 The noisiest run of `peak-leader` also had a wait of 706 ms before either fault. What is left:
 
 - **A killed leader costs what it did.** It dies 5 s after the traffic has begun, so it still has 300 ms, and the closed connections come first.
-- **A throttled leader is silent for just 90 ms at a time.** If its followers miss it at once, calls wait 200 ms. If not, they learn to wait for it, and it gives way after about 0.8 s, as before.
-- **In `lost-zone` the longest wait is a frozen service's,** for 320 to 410 ms. It probably waits for the registry, which has no steady work, and so keeps the long timeout.
+- **A throttled leader is silent for just 90 ms at a time.** If its followers don't miss it at once, they learn to wait for it. It then [gives way by itself](denied-or-full.md).
+
+## The registry
+
+In `lost-zone` the longest wait was a frozen service's, for 320 to 410 ms. A trace showed it waiting for the registry's election. The registry has no steady work, and so kept the long timeout.
+Gateways and streams add next to nothing: a new leader announces itself.
+
+| | |
+|---|---|
+| The registry always makes the promise | An idle grid would wake seven processes 33 times a second. |
+| It does so after five ticks of work, as others do | An order's first freeze comes within 50 ms. |
+| **Any entry makes it promise for 600 ms, and it is believed at once** | Chosen. Its idle heartbeats, and its followers' ticks, have shown how punctual it is. A new leader still has 300 ms for 8 s. |

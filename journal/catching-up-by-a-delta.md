@@ -80,11 +80,42 @@ an ordinary hitch must not cause one. So the first needs 2 s. For 35 s after tha
 
 A wrong guess: at first every later catch-up needed twice the lag that the last had taken. After a long absence that was over 2 s, and a follower with no time to spare stayed that far behind for good.
 
+## A follower that can't run the log
+
+One that was behind the leader's log, or had missed a copy that nobody kept, dropped its state. It now asks for a delta first. It has ceased to count anyway, or is stopped at the takeover, so the rules for safety are the same, and the model has both cases.
+
+| no peer has a history that reaches back | |
+|---|---|
+| Always fetch the services that differ | If that is most of the state, a whole state is better: it resumes, and needs no room beside the old one. |
+| List all totals in the offer | 2.4 MB for 100,000 services. |
+| Compare digests of ranges inside a service | Both ends would read all of it, which costs about as much as sending it. |
+| **The offer has the totals at 64 points, spread over its bytes** | Chosen. It is taken if under half differ. Peers are asked so only once all have refused, since an offer costs a checkpoint. |
+
+A state of under 16 MiB is still dropped at once. So is any after a failed delta, after 6 s without an offer, or after three deltas that each left it stuck again.
+The history may now be as large as the state, so with gigabytes it covers its 35 s too.
+
+## Amid moves
+
+A follower that waited at a takeover didn't ask, and amid moves one that is behind nearly always does. Now it asks if it gets from one takeover to the next, and has fetched little that the delta would bring again.
+That helps where each copy costs a round trip or a few steps. It can't help where the link is too slow for the bytes: such a follower was 17 moves behind after 24, and 14 without its attempts. So those get 9 s at most.
+
+A wrong guess was that the asks cost nothing. One for each tick filled a slow follower's lane, and it fetched nothing for four minutes. Only one is queued now.
+
+## When the group needs the follower
+
+On [the full grid](where-the-time-goes.md) a starved follower was in a delta when three others died, its sender among them. The group stood for the 3 s that it waited for that sender, and then for its replay. Now:
+
+- A broken connection ends the fetch, and another peer is asked without a rest. A second loss in a row counts as a failure, or a bad link would keep the machine stopped for good.
+- While the group commits nothing, no further round is waited for.
+- Such a group verifies nothing, so no peer can write a new checkpoint. After 200 ms a peer offers its last one, if that spares half of the replay. In the simulation a call then waited under 7 s, where the replay was 16 s.
+
+Nothing helps a group that needs a follower which is too slow for its load: a majority must run each entry.
+
 ## What is left
 
-- A follower that waits for a copy doesn't ask, so [S1280](bugs/S1280-a-slow-follower-is-never-ready-amid-moves.md) stays, and so does `replica/readahead.go`. A delta would bring the arrived services over the same slow link.
+- **The sender is the limit.** 33 MiB cost it 0.38 s, and it has a third of a core, so that is 1.1 of the 1.9 s after which a follower was level. Of those, 0.15 s look up the outline's keys, 0.12 s merge, and 0.08 s seek for each space.
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
-- The log is still replayed if a disk is low, if the follower is serving a backup or an export, or if no history reaches back and the state is large. So `replica/catchup.go` stays too.
-- A follower that is behind the leader's log still drops its state, though a delta could bring only the services that differ.
+- `replica/readahead.go` stays, since it throws no half-fetched copy away. `transfer/catchup.go` stays for a state that is damaged or gone. `replica/catchup.go` stays for the replays that are left: on a low disk, and beside a backup or an export.
+- After more than 35 s away, each service that has changed is sent whole.
 - A slower follower loses its cache at each catch-up. The second round shows how to keep the clean part of it.
 - A service that arrived meanwhile is sent whole, even to a follower that had a staged copy of it.

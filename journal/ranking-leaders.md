@@ -22,7 +22,7 @@ On [the full grid](the-full-grid.md) the longest waits began when a full leader 
 Now, while a leader has entries to run for over half of the time, a follower is taken to have its late ticks too, scaled by how much faster it runs the same entries. So it must be three times as fast.
 `TestAnOverloadedLeaderDoesNotGiveWayToAFollowerThatWouldBeToo` fails without that. It has not been tried on the full grid.
 
-The price: a full leader whose neighbours take half of its core stays, though a follower would do better. The process's own CPU time could tell the two apart.
+The price: a full leader whose neighbours take half of its core stays, though a follower would do better. The process's own CPU time [now tells](denied-or-full.md) the two apart, if it is left under a quarter.
 
 ## What was not merged
 

@@ -1,6 +1,6 @@
 # P1901: moves wait for a follower that stays behind
 
-**Open in part.** No answer is wrong, and a service runs while its move waits.
+No answer was wrong, and a service ran while its move waited.
 
 **Found by** the model that wrote [S1900](S1900-an-awaited-copy-was-read-back-in-short-steps.md)'s fix, with which the test of [P1640](P1640-moves-waited-for-one-slow-follower.md) failed. With more moves it failed without that fix too.
 
@@ -15,11 +15,14 @@
 **The cause.** Since [S531](S531-a-replica-left-behind-lost-ground.md) no service is frozen while a replica that has been behind for a while is getting on. That while was 1.25 s.
 But since [S641](S641-moves-outpace-a-slow-follower.md) such a replica fetches its copies ahead, and usually catches up by itself.
 
-**The fix** ([`stragglers.go`](../../internal/replica/stragglers.go)). It is waited for only after a whole `CopyGrace`, which is 10 s. In the tests of S531 and S641 it falls 0.4 and 3.8 s behind, as it did.
+**The first fix.** It was waited for only after a whole `CopyGrace`, which is 10 s. In the tests of S531 and S641 it falls 0.4 and 3.8 s behind, as it did.
 
 **What it costs.** A follower that can't carry the moves is not ready for longer, before they pause for it.
 
 **What failed.** Never to wait for it. `TestAReturningFollowerCatchesUpWhileMovesKeepComing` then failed: its follower stayed at one takeover after another, 16 entries behind, and was not ready.
 That is [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md), whose page says what a fix of both needs.
 
-**The tests.** `sim`: `TestMovesDoNotWaitForAFollowerThatIsAFewSecondsBehind` fails without the fix. `TestALongRunOfMovesDoesNotWaitForOneSlowFollowerOfFive` is expected to fail.
+**The second fix.** No move waits for a straggler at all. That returning follower is now ready, since it is under 5 s behind. One whose link can't carry the moves loses ground until they end.
+`TestAStragglerIsGivenTheGraceForACopy` demanded the opposite of this bug's test, for the same follower, and is gone with the rule.
+
+**The tests.** `sim`: `TestMovesDoNotWaitForAFollowerThatIsAFewSecondsBehind` and `TestALongRunOfMovesDoesNotWaitForOneSlowFollowerOfFive`.

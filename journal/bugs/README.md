@@ -169,7 +169,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1280](S1280-a-slow-follower-is-never-ready-amid-moves.md): a follower whose copies are slow is never ready while moves keep arriving.
 - [P1640](P1640-moves-waited-for-one-slow-follower.md): moves waited for one slow follower of five.
 - [S1900](S1900-an-awaited-copy-was-read-back-in-short-steps.md): a copy was read back in short steps, though its replica waited for it.
-- [P1901](P1901-moves-wait-for-a-straggler.md): moves wait for a follower that stays behind (open).
+- [P1901](P1901-moves-wait-for-a-straggler.md): moves wait for a follower that stays behind.
 - [S1801](S1801-staged-copies-use-up-the-inodes.md): staged copies used up their source's inodes, and the group stopped.
 - [S641](S641-moves-outpace-a-slow-follower.md): a follower whose copies take many seconds loses ground while moves keep coming.
 - [S680](S680-a-move-left-a-refused-call-in-doubt.md): a call that a service's next owner refused during the move waited 6 s, and ended in doubt.

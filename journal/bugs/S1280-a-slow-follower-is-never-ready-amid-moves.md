@@ -1,6 +1,6 @@
 # S1280: a follower whose copies are slow is never ready while moves keep arriving
 
-**Open.** No answer is wrong, and the group serves. But it has a replica less to spare until the moves stop.
+**Open in part.** No answer is wrong, and the group serves. But it has a replica less to spare until the moves stop.
 
 **Found by** a model that [took an allowance out of the seeds](../strict-checks.md), and had written none of the code.
 
@@ -28,4 +28,8 @@ To wait for over 10 s, as the follower that lacks CPU time would need, has the s
 
 **What a fix needs.** While a replica stops at a takeover whose copy it lacks, either the move waits for it or it is not ready. To have neither, it would have to apply the other services' entries meanwhile. That has not been tried.
 
-**The tests.** `sim`: the four `…BecomesReadyAmid…` of `slow_copier_test.go`, with the tag `slow`, are expected to fail. A rare wide seed may fail so too, in the trials "divergences" and "old disks".
+**What has changed since.** The first three followers kept up: they were under 5 s behind, which is what the manual calls ready. They were called unready for each moment at a takeover, where one that was as far behind for want of CPU time was not.
+Now the one rule of `replica/trail.go` holds for takeovers too, but one wait for a copy makes a replica unready after 1.5 s. So those followers are no quicker than before: only the report has changed.
+A follower that falls further behind [takes a delta](../catching-up-by-a-delta.md#amid-moves). What is left is one that can't carry the moves' bytes at all. Moves [must not wait](P1901-moves-wait-for-a-straggler.md) for it, so it can only fall behind.
+
+**The tests.** `sim`: the four `…BecomesReadyAmid…` of `slow_copier_test.go`, with the tag `slow`. That of the follower which can't carry the moves is expected to fail. A rare wide seed may fail so too, in the trials "divergences" and "old disks".

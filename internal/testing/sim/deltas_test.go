@@ -367,6 +367,7 @@ func TestAFollowerWhoseSenderDiesAsksAnotherAtOnce(t *testing.T) {
 		}
 		sender, lostAt := slices.MaxFunc(except(g.members, m), func(a, b *member) int { return sent[a.id] - sent[b.id] }), s.Now()
 		defer s.killOne(sender)()
+		s.Hangup(m.id, sender.id) // which a kill does only mostly
 		s.await(waitLimit, m.trails)
 		s.expect(s.Now()-lostAt < 3*time.Second, "it was level after %v", s.Now()-lostAt)
 	})

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/testing/slow"
 )
 
-// S1280: a move begins every second, and a follower needs far longer for each copy. So it goes from one takeover to the next, and waits at each.
+// S1280: a move begins every second, and a follower needs far longer for each copy. So it goes from one takeover to the next, a few seconds behind.
 func TestAFollowerWhoseCopiesTakeManySecondsBecomesReadyAmidMoves(t *testing.T) {
 	slow.Only(t)
 	expectASlowCopierReady(t, func(*simulation, *member) {})
