@@ -85,7 +85,7 @@ func (d *deltas) tick() {
 		// A whole state comes faster for its size, needs no room beside the old one, and outlives its sender.
 		ask.Lag, ask.AtLeast = 0, max(ask.AtLeast, d.stuck.atLeast)
 		ask.WholeBytes = min(r.disk.storedBytes/2, r.space.Usage().Spare(diskspace.Copy)/2)
-		backlog = max(r.cfg.Limits.CatchUp.Memory.Get(), time.Duration(r.disk.storedBytes/d.bytesWorth(time.Second))*time.Second)
+		backlog = r.cfg.Limits.CatchUp.Memory.Get()
 	case lag == 0 || d.wouldWasteCopies(ask.WholeBytes/2):
 		if r.node.Trusted() && r.fit() {
 			d.unstuck = 0
@@ -135,9 +135,6 @@ func (d *deltas) wouldWasteCopies(much int64) bool {
 	return d.r.state.awaited != 0 && much < 0
 }
 
-// mostUnstuck is how many deltas in a row may leave a follower stuck again.
-const mostUnstuck = 3
-
 // mayUnstick is asked for as long as the machine can't go on, unless from an index. It is false once the state has to be dropped for that.
 func (d *deltas) mayUnstick(atLeast uint64) bool {
 	r, l, now := d.r, &d.r.cfg.Limits.CatchUp, d.r.world.Elapsed()
@@ -146,7 +143,7 @@ func (d *deltas) mayUnstick(atLeast uint64) bool {
 		d.unstuck++
 	}
 	d.stuck.atLeast = atLeast
-	worthKeeping := !l.SmallState.Undercut(r.disk.storedBytes) && d.unstuck <= mostUnstuck
+	worthKeeping := !l.SmallState.Undercut(r.disk.storedBytes) && !l.StuckTries.Exceeded(d.unstuck)
 	return worthKeeping && d.mayTakePart() && !d.stuck.spurned && !d.gauge.Failed(now) && !l.Patience.Reached((now-d.stuck.since)/2)
 }
 

@@ -17,6 +17,8 @@ type CatchUp struct {
 	Pages Count `default:"16" draw:"1.."`
 	// SmallState is the size below which a follower that can't run the log drops its state at once, and fetches a whole one.
 	SmallState DiskBytes `default:"16MiB" draw:"1B.."`
+	// StuckTries is how many deltas in a row such a follower fetches for a larger one, if each leaves it stuck again.
+	StuckTries Count `default:"3" draw:"1.."`
 	// WholeRate is how many bytes of state are worth fetching in place of a second's entries, if no peer knows what has changed.
 	WholeRate Bytes `default:"64MiB" draw:"1KiB.."`
 }

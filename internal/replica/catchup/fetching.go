@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -64,6 +65,10 @@ func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) 
 	f := &fetching{Receiver: r, deadline: r.World.Elapsed() + r.Limits.Patience.Get() + worthwhile*backlog, done: done}
 	f.pages, f.result.Waited = r.Limits.Pages.Use(), r.heardAt-r.askedAt
 	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
+	if r.lostNonce == r.nonce {
+		f.finish(cmp.Or(r.Store.Rewind(), ErrLost))
+		return
+	}
 	f.take(offer, r.heardAt, r.Store.Install)
 	f.watch()
 }

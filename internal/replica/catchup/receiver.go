@@ -40,8 +40,9 @@ type Receiver struct {
 	soughtAt time.Duration
 	heardAt  time.Duration
 
-	refusals  int  // since the last rest
-	sampled   bool // see Ask
+	lostNonce uint64 // of the last offer whose sender was lost before the owner had answered
+	refusals  int    // since the last rest
+	sampled   bool   // see Ask
 	restUntil time.Duration
 
 	fetching *fetching
@@ -181,9 +182,12 @@ func (r *Receiver) keepsCopies(offer Offer) bool {
 // Lost takes the hint that the connection to a peer has broken.
 func (r *Receiver) Lost(peer grid.NodeID) {
 	switch {
-	case r.stage == asking && peer == r.node():
+	case r.stage == idle || peer != r.node():
+	case r.stage == asking:
 		r.turn()
-	case r.stage == taking && peer == r.node():
+	case r.stage == offered:
+		r.lostNonce = r.nonce
+	default:
 		r.fetching.finish(ErrLost)
 	}
 }
