@@ -323,7 +323,7 @@ func TestTheHistoryStaysWhileADeltaIsRead(t *testing.T) {
 
 func TestTheHistoryKeepsWithinItsBytes(t *testing.T) {
 	w := newTwin(t)
-	w.history.maxBytes = 3 * leastIncrementBytes
+	w.SetHistoryBytes(3 * leastIncrementBytes)
 	w.run(t, 1, 0, 60, 10)
 	names, err := w.fs.List("store")
 	must(t, err)
