@@ -1,17 +1,9 @@
 package sandbox
 
 import (
-	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 
-	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/api"
-	"github.com/tetratelabs/wazero/experimental"
-
-	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -44,13 +36,6 @@ var imports = map[string]map[string]hostFunc{
 type hostFunc struct {
 	signature signature
 	call      func(p *instance, args []uint64)
-}
-
-// Call implements api.GoFunction.
-func (f *hostFunc) Call(ctx context.Context, args []uint64) {
-	p := ctx.(*instance)
-	p.charge(priceImport)
-	f.call(p, args)
 }
 
 // A signature is parameters, a colon and results, with i for i32 and I for i64.
@@ -102,49 +87,4 @@ func fitToABI(m *wasm.Module) error {
 	}
 	m.Exports = kept
 	return nil
-}
-
-// shared has the imports that all instances call. With a copy for each module, their code would seldom be in the processor's caches.
-var shared struct {
-	sync.Mutex
-	runtime wazero.Runtime
-}
-
-// withSharedImports returns a context for making an instance.
-func withSharedImports(ctx context.Context) (context.Context, error) {
-	shared.Lock()
-	defer shared.Unlock()
-	if shared.runtime == nil {
-		c, err := compile(new(wasm.Module).Encode(), wazero.NewRuntimeConfigCompiler())
-		if err != nil {
-			return nil, err
-		}
-		shared.runtime = c.runtime
-	}
-	r := shared.runtime
-	return experimental.WithImportResolver(ctx, func(name string) api.Module { return native.Importable(r.Module(name)) }), nil
-}
-
-// provideImports makes the imports available to the modules of r. A runtime numbers signatures as it meets them, and
-// accepts another's imports only if the numbers agree, so the order is fixed.
-func provideImports(ctx context.Context, r wazero.Runtime) error {
-	for _, module := range slices.Sorted(maps.Keys(imports)) {
-		b := r.NewHostModuleBuilder(module)
-		for _, name := range slices.Sorted(maps.Keys(imports[module])) {
-			f := imports[module][name]
-			s := f.signature.parse()
-			b.NewFunctionBuilder().WithGoFunction(&f, engineTypes(s.Params), engineTypes(s.Results)).Export(name)
-		}
-		if _, err := b.Instantiate(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func engineTypes(types []wasm.Type) (converted []api.ValueType) {
-	for _, t := range types {
-		converted = append(converted, api.ValueType(t))
-	}
-	return converted
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,11 @@ import (
 // Each of these is within the counts. The allowances are small, as if the counts were wrong again.
 func TestACheckApartRefusesAModuleForWhatItReallyTakes(t *testing.T) {
 	const plenty = time.Hour
+	large := guest(nil, func(m *Module) {
+		for range 100 {
+			m.AddFunc(signature("i:").parse(), nil, slices.Repeat(Code{}.Get(0).Access(I32Load, 0).Op(LocalSet, 0), 10_000))
+		}
+	})
 	for _, c := range []struct {
 		allowed allowance
 		code    []byte
@@ -21,8 +27,8 @@ func TestACheckApartRefusesAModuleForWhatItReallyTakes(t *testing.T) {
 	}{
 		{checkAllowance, guest(nil), ""},
 		{checkAllowance, guest(Code{}.Op(I32Add)), "invalid module: invalid function"},
-		{allowance{48 << 20, plenty, plenty}, shuffler(100, branchesIf(2000), nil), "more than 48 MiB to compile"},
-		{allowance{1 << 40, 200 * time.Millisecond, plenty}, shuffler(10, branchesIf(12_000), nil), "more than 200ms to compile"},
+		{allowance{48 << 20, plenty, plenty}, large, "more than 48 MiB to compile"},
+		{allowance{1 << 40, 200 * time.Millisecond, plenty}, large, "more than 200ms to compile"},
 		{allowance{1 << 40, plenty, time.Millisecond}, chaser(0), "its initialisation takes"},
 	} {
 		own, err := NewEngine(t.TempDir())

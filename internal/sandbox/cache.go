@@ -46,7 +46,7 @@ const (
 	writeBytes = 64 << 10
 )
 
-//go:embed *.go native/*.go rewrite/*.go wasm/*.go
+//go:embed *.go meter/*.go native/*.go rewrite/*.go wasm/*.go x64/*.go x64/*.s
 var source embed.FS
 
 // buildVersion is part of each file's name, and covers all that decides its content beside the module. Another

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tetratelabs/wazero"
-
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
 
@@ -21,15 +19,20 @@ func prepare(code []byte) ([]byte, error) {
 func TestAnInstanceFromASnapshotRunsAsOneThatInitialisedItself(t *testing.T) {
 	restored := probe(t)
 	code, _ := probeCode()
-	code, _ = prepare(code)
-	c, err := compile(code, wazero.NewRuntimeConfigCompiler())
+	var plain Program
+	_, _, err := buildArtifact(code, engine.compile, func(c *compiled) (p *instance, err error) {
+		if plain, err = newInstance(c); err != nil || c.start != nil || restored.(*instance).compiled.start == nil {
+			t.Fatal("there are not two kinds of instance:", err)
+		}
+		compareRuns(t, restored, plain) // while its code is there
+		return newInstance(c)
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	plain, err := newInstance(c)
-	if err != nil || restored.(*instance).compiled.start == nil {
-		t.Fatal("there are not two kinds of instance:", err)
-	}
+}
+
+func compareRuns(t *testing.T, restored, plain Program) {
 	for _, method := range []string{"empty", "world", "panic", "recurse", "typical", "allocate", "churn", "compute", "store", "hoard"} {
 		if got, want := runCall(restored, method, "x"), runCall(plain, method, "x"); got != want {
 			t.Errorf("%s gave %+v, want %+v", method, got, want)

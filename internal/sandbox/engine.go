@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -22,6 +21,7 @@ import (
 type Engine struct {
 	cache                        cache
 	opening, compiling, checking singleflight.Group
+	compile                      compiler
 	initialise                   func(*compiled) (*instance, error) // a module's first instance
 
 	mu       sync.Mutex
@@ -47,6 +47,7 @@ func NewEngine(cacheDir string) (_ *Engine, err error) {
 	}
 	return &Engine{
 		cache:      cache{dir: cacheDir, waitLimit: cacheTimeout},
+		compile:    bestCompiler(),
 		initialise: newInstance,
 		modules:    map[[sha256.Size]byte]weak.Pointer[compiled]{},
 		accepted:   map[[sha256.Size]byte]bool{},
@@ -143,7 +144,7 @@ func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
 }
 
 func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
-	a, machineCode, err := buildArtifact(code, e.initialise)
+	a, machineCode, err := buildArtifact(code, e.compile, e.initialise)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
 	if c := e.cache.open(hash); c != nil {
 		return c, nil
 	}
-	private, err := native.Copy(bytes.NewReader(machineCode), a.Code)
+	private, err := native.CopyOf(machineCode)
 	if err != nil {
 		return nil, err
 	}

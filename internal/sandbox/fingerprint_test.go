@@ -141,7 +141,7 @@ func sandboxConstants() []string {
 	return slices.Compact(slices.Sorted(slices.Values(c.lines)))
 }
 
-var decisiveConstant = regexp.MustCompile(`^limits\.go | price|^(rewrite|wasm)/\S+ [mM]ax`)
+var decisiveConstant = regexp.MustCompile(`^limits\.go | [pP]rice|^(meter|rewrite|wasm)/\S+ [mM]ax`)
 
 // A constantReader is a types.Importer that reads only the sandbox's own source, which is enough to know its constants.
 type constantReader struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian/internal/sandbox/rewrite"
+	"meridian/internal/sandbox/meter"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
 
@@ -49,7 +49,7 @@ func storeAt(address int32, offset uint32) Code {
 
 // scribble writes to a new block of all memory at each turn.
 var scribble = slices.Concat(growBy(1023), forever(Code{}.
-	Get(localScratch).I32(4099*rewrite.BlockSize).Op(I32Add).I32(MaxMemory-8).Op(I32And).Op(LocalTee, localScratch).
+	Get(localScratch).I32(4099*meter.BlockSize).Op(I32Add).I32(MaxMemory-8).Op(I32And).Op(LocalTee, localScratch).
 	I64(1).Access(I64Store, 0)))
 
 // hugeFrame keeps thousands of values alive across a call to itself.
@@ -86,15 +86,15 @@ var hostile = []struct {
 	{"endless recursion", Code{}.I32(0).Op(Call, funcHandle).Op(Drop), ErrTooDeep},
 	{"recursion with huge frames", hugeFrame(), ErrTooDeep},
 	{"a store below 0", storeAt(-8, 0), ErrTrap},
-	{"a store at the marks", storeAt(-rewrite.Base, 0), ErrTrap},
-	{"an offset that wraps around", storeAt(0, 1<<32-rewrite.Base), ErrTrap},
-	{"an address and offset that wrap around", storeAt(math.MinInt32, 1<<31-rewrite.Base), ErrTrap},
+	{"a store at the marks", storeAt(-meter.Base, 0), ErrTrap},
+	{"an offset that wraps around", storeAt(0, 1<<32-meter.Base), ErrTrap},
+	{"an address and offset that wrap around", storeAt(math.MinInt32, 1<<31-meter.Base), ErrTrap},
 	{"a store past the end", storeAt(PageSize-7, 0), ErrTrap},
-	{"a fill of the marks", Code{}.I32(-rewrite.Base).I32(0).I32(64).Op(MemoryFill), ErrTrap},
-	{"a copy to the marks", Code{}.I32(-rewrite.Base).I32(0).I32(64).Op(MemoryCopy), ErrTrap},
-	{"a copy from the marks", Code{}.I32(0).I32(-rewrite.Base).I32(64).Op(MemoryCopy), ErrTrap},
-	{"a put from the marks", Code{}.I32(0).I32(8).I32(-rewrite.Base).I32(64).Op(Call, funcPut), ErrTrap},
-	{"a get into the marks", Code{}.I32(0).I32(0).I32(-rewrite.Base).I32(64).Op(Call, funcGet).Op(Drop), ErrTrap},
+	{"a fill of the marks", Code{}.I32(-meter.Base).I32(0).I32(64).Op(MemoryFill), ErrTrap},
+	{"a copy to the marks", Code{}.I32(-meter.Base).I32(0).I32(64).Op(MemoryCopy), ErrTrap},
+	{"a copy from the marks", Code{}.I32(0).I32(-meter.Base).I32(64).Op(MemoryCopy), ErrTrap},
+	{"a put from the marks", Code{}.I32(0).I32(8).I32(-meter.Base).I32(64).Op(Call, funcPut), ErrTrap},
+	{"a get into the marks", Code{}.I32(0).I32(0).I32(-meter.Base).I32(64).Op(Call, funcGet).Op(Drop), ErrTrap},
 	{"a long key", Code{}.I32(0).I32(MaxKey+1).I32(0).I32(0).Op(Call, funcPut), ErrTooLarge},
 	{"a reply outside memory", Code{}.I64(-1).Op(Return), ErrTrap},
 	{"a division by zero", Code{}.I32(1).I32(0).Op(I32DivS).Op(Drop), ErrTrap},
@@ -139,7 +139,7 @@ func TestNothingIsLeftOver(t *testing.T) {
 	}
 	here := Code{}.Get(localScratch).I64(-1).Access(I64Store, 8000)
 	for name, body := range map[string]Code{
-		"a store across two blocks": readThenWrite(8*rewrite.BlockSize, storeAt(8*rewrite.BlockSize-1, 0)),
+		"a store across two blocks": readThenWrite(8*meter.BlockSize, storeAt(8*meter.BlockSize-1, 0)),
 		"a loop that moves its address": readThenWrite(16_000, slices.Concat(here, Code{}.Op(Loop), here).
 			Get(localScratch).I32(1000).Op(I32Add).Op(LocalTee, localScratch).I32(20_000).Op(I32LeU).Op(BrIf, 0).Op(End)),
 		"a distant offset":      readThenWrite(40_000, storeAt(8, 39_992)),
@@ -181,7 +181,7 @@ func TestInvalidModules(t *testing.T) {
 			m.TableSize, m.Elements = 1, []Elements{{Funcs: []uint32{firstAdded}}}
 		}), "no function 4"},
 		{"data on the marks", guest(nil, func(m *Module) {
-			m.Data = []Data{{Offset: 1<<32 - rewrite.Base, Bytes: []byte{1}}}
+			m.Data = []Data{{Offset: 1<<32 - meter.Base, Bytes: []byte{1}}}
 		}), "outside memory"},
 		{"table.set", guest(Code{0x26, 0}), "not supported"},
 		{"SIMD", guest(Code{0xfd, 0}), "not supported"},
@@ -273,6 +273,9 @@ func TestAnInstanceCountsTheMemoryThatItKeeps(t *testing.T) {
 	deep := Code{}.Get(localSize).I32(20_000).Op(I32LeU).Op(If).Get(localSize).I32(1).Op(I32Add).Op(Call, funcHandle).Op(Drop).Op(End)
 	for name, body := range map[string]Code{"grown memory": growBy(100), "a grown stack": deep} {
 		p := load(t, guest(body)).(Resident)
+		if name == "a grown stack" { // package x64 has one for each thread, and not for each instance
+			p = loadWith(t, buildWithWazero, guest(body)).(Resident)
+		}
 		before, _ := p.Bytes()
 		got := runCall(p, "m", "")
 		if after, _ := p.Bytes(); got.err != "" || after < before+256<<10 {

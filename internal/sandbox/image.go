@@ -15,26 +15,23 @@ import (
 
 // A snapshot is an instance just after its initialisation. That is deterministic, so others can start from here.
 type snapshot struct {
-	Size  int         // of the guest's memory
-	guest []wasm.Data // its pages that are not zero; not exported, because gob would copy them thrice
-	Base  []wasm.Data // those below rewrite.Base, which hold the globals
-	Inbox uint64
-	Ticks uint64
+	Size    int         // of the guest's memory
+	guest   []wasm.Data // its pages that are not zero; not exported, because gob would copy them thrice
+	Globals []byte
+	Inbox   uint64
+	Ticks   uint64
 }
 
 // snapshot returns an initialised instance's state, which aliases its memory.
 func (p *instance) snapshot() *snapshot {
-	m := p.memory
-	return &snapshot{m.imageSize, usedPages(m.guest), usedPages(m.marks), pack(p.inbox.address, p.inbox.size), p.imageTicks}
+	return &snapshot{p.memory.imageSize, usedPages(p.memory.guest), p.globals, pack(p.inbox.address, p.inbox.size), p.imageTicks}
 }
 
 func (s *snapshot) clone() *snapshot {
 	c := *s
-	for _, runs := range []*[]wasm.Data{&c.guest, &c.Base} {
-		*runs = slices.Clone(*runs)
-		for i, run := range *runs {
-			(*runs)[i].Bytes = bytes.Clone(run.Bytes)
-		}
+	c.guest = slices.Clone(s.guest)
+	for i, run := range c.guest {
+		c.guest[i].Bytes = bytes.Clone(run.Bytes)
 	}
 	return &c
 }
@@ -42,8 +39,8 @@ func (s *snapshot) clone() *snapshot {
 // restore puts a new instance in the state that initialise would.
 func (p *instance) restore(s *snapshot, shared *image) error {
 	p.inbox.address, p.inbox.size = unpack(s.Inbox)
-	p.imageTicks = s.Ticks
-	return p.memory.startFrom(shared, s.Base)
+	p.globals, p.imageTicks = s.Globals, s.Ticks
+	return p.memory.startFrom(shared)
 }
 
 // usedPages returns the runs of pages of b that are not zero.
@@ -96,7 +93,7 @@ func pack(address, size uint32) uint64 { return uint64(size)<<32 | uint64(addres
 
 // An image is what a guest's memory is put back to. It is zero beyond its end, as grown memory must be.
 type image struct {
-	bytes    []byte      // span of them, outside the Go heap
+	bytes    []byte      // MaxMemory of them, outside the Go heap
 	runs     []wasm.Data // the parts of those that are not zero
 	resident int         // the most memory that it takes
 	file     *os.File    // if not nil, holds the runs in memory for instances to map
@@ -139,7 +136,7 @@ func newSharedImage(runs []wasm.Data) (*image, error) {
 }
 
 func emptyImage(runs []wasm.Data) (*image, error) {
-	b, err := reserve(span)
+	b, err := reserve(MaxMemory)
 	if err != nil {
 		return nil, err
 	}

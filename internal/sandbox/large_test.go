@@ -21,8 +21,7 @@ func TestALargeGoModuleLoadsAndFitsItsFuel(t *testing.T) {
 	began := time.Now()
 	p := load(t, code)
 	own, shared := p.(Resident).Bytes()
-	t.Logf("%d KiB loaded in %v, and take %d MiB; initialisation used %d fuel",
-		len(code)>>10, time.Since(began), (own+shared)>>20, initFuel-*p.(*instance).fuel)
+	t.Logf("%d KiB loaded in %v, and take %d MiB", len(code)>>10, time.Since(began), (own+shared)>>20)
 	for _, method := range []string{"json", "xml", "template", "regexp", "hash", "gzip"} {
 		var used int64
 		shortest := time.Hour

@@ -1,6 +1,6 @@
 package sandbox
 
-import "meridian/internal/sandbox/rewrite"
+import "meridian/internal/sandbox/meter"
 
 // Every replica of a grid must have the same limits and prices: they decide outcomes.
 
@@ -12,11 +12,8 @@ const (
 	MaxValue   = 1 << 20
 	MaxName    = 255 // of an address, a method or a timer
 	MaxModule  = 16 << 20
-	MaxMemory  = rewrite.MaxMemory
+	MaxMemory  = meter.MaxMemory
 	maxReason  = 1024 // the guest's words in an error are cut here
-
-	// maxNativeStack is more than a run can use while frames are counted rightly, and less than the engine allows.
-	maxNativeStack = rewrite.MaxStack + 8<<20
 )
 
 // A unit of fuel is about one simple instruction.
@@ -43,7 +40,7 @@ const (
 	priceTrap      = 20 * FuelPerMicrosecond // unwinding the engine's stack
 	priceByteIn    = 2                       // given to the guest
 	priceByteOut   = 10                      // kept by the host; so a run's effects are under 10 MB
-	priceDirty     = rewrite.BlockSize / 4   // a block to put back
+	priceDirty     = meter.BlockSize / 4     // a block to put back
 	blocksPerPrice = 16                      // marks scanned for one unit
 
 	// A table's block ends with a whole value, so a look-up may read the service's largest one in vain: a seek in each

@@ -21,7 +21,7 @@ func cachedProbe(t testing.TB) (cache, [sha256.Size]byte) {
 		t.Fatal(err)
 	}
 	c, hash := cache{dir: t.TempDir()}, sha256.Sum256(code)
-	a, machineCode, err := buildArtifact(code, newInstance)
+	a, machineCode, err := buildArtifact(code, engine.compile, newInstance)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +109,7 @@ func BenchmarkModuleMemory(b *testing.B) {
 // BenchmarkModulesInTurn gives each message to another module, so that it finds little of its code in the processor's caches.
 func BenchmarkModulesInTurn(b *testing.B) {
 	code, _ := probeCode()
-	a, machineCode, err := buildArtifact(code, newInstance)
+	a, machineCode, err := buildArtifact(code, engine.compile, newInstance)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tetratelabs/wazero"
-
-	"meridian/internal/sandbox/rewrite"
+	"meridian/internal/sandbox/meter"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
 
@@ -21,20 +19,22 @@ func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
 		body = body.I32(0).Access(I64Load, 8*i)
 	}
 	body = slices.Concat(body.Get(localSize).I32(1).Op(I32Sub).Op(Call, funcHandle), slices.Repeat(Code{}.Op(I64Add), values)).Op(Return).Op(End)
-	code, err := prepare(guest(body))
-	if err != nil {
-		t.Fatal(err)
-	}
-	m, err := Decode(bytes.Clone(code))
+	m, err := rewritten(guest(body))
 	if err != nil {
 		t.Fatal(err)
 	}
 	entry := &m.Funcs[len(m.Funcs)-2]
-	entry.Body = bytes.Replace(entry.Body, Code{}.I64(rewrite.MaxStack), Code{}.I64(1000*rewrite.MaxStack), 1)
-	c, err := compile(m.Encode(), wazero.NewRuntimeConfigCompiler())
+	entry.Body = bytes.Replace(entry.Body, Code{}.I64(meter.MaxStack), Code{}.I64(1000*meter.MaxStack), 1)
+	_, err = engine.compile(m, new(artifact), func(e executable) error {
+		checkMiscounted(t, &compiled{executable: e})
+		return nil
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func checkMiscounted(t *testing.T, c *compiled) {
 	run := func(p Program, depth int) result {
 		used, err := p.Run(new(idle), callOf("m", string(make([]byte, depth))), initFuel)
 		if err != nil {

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 )
 
 // MaxOutput is how much of what one handler prints is kept. A panic may add as much again.
@@ -70,17 +68,9 @@ func (r *capture) write(text []byte, stderr bool) (copied int) {
 	return copied + kept
 }
 
-// noteStack reads the frames in one of the engine's errors, which are lines such as "\t.$12(i32) i32".
-func (r *capture) noteStack(err error) {
-	if r.panicking && bytes.Contains(r.Text, []byte("\ngoroutine ")) {
-		return // Go has printed its own, with files and lines
-	}
-	_, frames, _ := strings.Cut(err.Error(), "wasm stack trace:")
-	for _, frame := range strings.Split(frames, "\n\t.$")[1:] {
-		number, _, _ := strings.Cut(frame, "(")
-		if index, err := strconv.ParseUint(number, 10, 32); err == nil {
-			r.Stack = append(r.Stack, uint32(index))
-		}
+func (r *capture) noteStack(stack []uint32) {
+	if !r.panicking || !bytes.Contains(r.Text, []byte("\ngoroutine ")) { // or Go has printed its own, with files and lines
+		r.Stack = stack
 	}
 }
 

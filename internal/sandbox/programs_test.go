@@ -6,14 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
-	"github.com/tetratelabs/wazero"
-
 	"meridian/internal/sandbox/guestbuild"
-	"meridian/internal/sandbox/native"
 )
 
 var programInputs = flag.Int("inputs", 10, "how many to give each real program")
@@ -34,34 +30,19 @@ func TestRealProgramsComputeWhatTheInterpreterDoes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			code := build(t)
-			expectCompacted(t, code)
-			p, interpret, replies := load(t, code), interpreted(t, code), map[string]bool{}
+			p, other, interpret, replies := load(t, code), loadWith(t, buildWithWazero, code), interpreted(t, code), map[string]bool{}
 			for i := range *programInputs {
 				m := callOf("run", fmt.Sprint(i))
 				got, want := runOn(p, newRecorder(), m), string(interpret(m))
 				if got.err != "" || got.reply != want || replies[want] {
 					t.Fatalf("input %d gave %x and the error %q; the interpreter gave %x, which must be new", i, got.reply, got.err, want)
 				}
+				if same := runOn(other, newRecorder(), m); same != got {
+					t.Fatalf("input %d gave %+v, and with wazero %+v", i, got, same)
+				}
 				replies[want] = true
 			}
 		})
-	}
-}
-
-// expectCompacted fails where building a module would quietly fall back on the compiler's own layout.
-func expectCompacted(t *testing.T, code []byte) {
-	if runtime.GOARCH != "amd64" {
-		return
-	}
-	code, _ = prepare(code)
-	c, err := compile(code, wazero.NewRuntimeConfigCompiler())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer runtime.KeepAlive(c)
-	fields, _ := native.FieldsOf(c.module)
-	if compacted, _, err := native.Compact(*fields.Code, *fields.Offsets); err != nil || len(compacted) > len(*fields.Code)*7/8 {
-		t.Errorf("%d bytes of machine code became %d: %v", len(*fields.Code), len(compacted), err)
 	}
 }
 

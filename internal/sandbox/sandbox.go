@@ -100,8 +100,6 @@ type Resident interface {
 	// Bytes returns about the most memory that it holds between two runs: its own, and what it shares with the
 	// other instances of its module. Machine code, which is mapped from the disk, doesn't count. The figures may differ between replicas.
 	Bytes() (own, shared int)
-	// Rest says that other work will fill the processor's caches before its next run.
-	Rest()
 	// Close frees its own. It must not be used again.
 	Close()
 }

@@ -52,9 +52,16 @@ func TestGoGuest(t *testing.T) {
 // checkReset compares all of memory with the image, so it finds any write without a mark.
 func checkReset(t testing.TB, program Program) {
 	t.Helper()
-	m := program.(*instance).memory
-	n := min(span, m.imageSize+keptGrowth)
-	if len(m.guest) != m.imageSize || string(m.guest[:n]) != string(m.image[:n]) {
+	p := program.(*instance)
+	m, n := &p.memory, min(MaxMemory, p.memory.imageSize+keptGrowth)
+	if len(m.guest) != m.imageSize {
+		t.Fatal("grown memory was not taken away")
+	}
+	if own, ok := p.runner.(*ownRunner); ok { // or what lies beyond its size would fault
+		own.Resize(n)
+		defer own.Resize(m.imageSize)
+	}
+	if string(m.guest[:n]) != string(m.image[:n]) {
 		t.Fatal("memory was not put back")
 	}
 	runtime.KeepAlive(program)
@@ -187,7 +194,7 @@ func TestWhatIsUnreachableIsFreed(t *testing.T) {
 	if _, err := e.Load(greeterCode(t)); err != errClosed || runCall(p, "greet", "Ann").err != "" {
 		t.Errorf("after Close, Load gave %v, or the Program stopped working", err)
 	}
-	memory, code := weak.Make(p.(*instance).memory), weak.Make(p.(*instance).compiled)
+	memory, code := weak.Make(p.(*instance)), weak.Make(p.(*instance).compiled)
 	for deadline := time.Now().Add(time.Minute); memory.Value() != nil || code.Value() != nil; runtime.GC() {
 		if time.Now().After(deadline) {
 			t.Fatal("the instance or its code is still there")

@@ -6,6 +6,7 @@
 package native
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,9 @@ func Copy(r io.ReaderAt, sum Sum) (*Code, error) {
 	}
 	return c, nil
 }
+
+// CopyOf makes some code executable.
+func CopyOf(code []byte) (*Code, error) { return Copy(bytes.NewReader(code), SumOf(code)) }
 
 // Map returns the code at the start of f, and takes over closing that.
 //

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"slices"
 
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -99,7 +100,7 @@ func (f *function) anchored(address sum, offset uint32) bool {
 	if address.local != constant {
 		return f.isAnchor(address) && address.plus+offset < anchorReach
 	}
-	fixed, line := f.anchors.fixed, (address.plus+offset)>>lineShift
+	fixed, line := f.anchors.fixed, (address.plus+offset)>>meter.LineShift
 	if len(fixed) < maxFixedLines {
 		fixed[line] = true
 	}
@@ -111,9 +112,9 @@ func (f *function) beforeSet(variable int, t wasm.Type) {
 	switch value := f.tracker.peek(0); {
 	case !f.isAnchor(sum{local: variable}):
 	case f.isAnchor(value):
-		f.pay(min(min(value.plus, -value.plus)/bytesPerStepPrice, priceMiss))
+		f.pay(min(min(value.plus, -value.plus)/bytesPerStepPrice, meter.PriceMiss))
 	default:
-		kept := f.local(localSpare)
+		from, kept := len(f.out), f.local(localSpare)
 		if t == wasm.I32 {
 			f.out = f.out.Op(wasm.I64ExtendI32U)
 		}
@@ -122,5 +123,6 @@ func (f *function) beforeSet(variable int, t wasm.Type) {
 		if f.out = f.out.Get(kept); t == wasm.I32 {
 			f.out = f.out.Op(wasm.I32WrapI64)
 		}
+		f.note(meter.LookUp, 0, from)
 	}
 }

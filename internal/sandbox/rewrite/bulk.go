@@ -1,6 +1,9 @@
 package rewrite
 
-import "meridian/internal/sandbox/wasm"
+import (
+	"meridian/internal/sandbox/meter"
+	"meridian/internal/sandbox/wasm"
+)
 
 // The parameters of the functions that replace memory.copy and memory.fill.
 const (
@@ -11,17 +14,21 @@ const (
 
 // addTo appends the globals and functions of a to m, in the order of their indices.
 func (a added) addTo(m *wasm.Module, maxPages uint32) {
-	for _, name := range []string{Fuel, Stack, Credit, Watch} {
+	for _, name := range []string{Fuel, Stack, Credit} {
 		g := m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
 		m.Exports = append(m.Exports, wasm.Export{Name: name, Kind: wasm.ExportGlobal, Index: g})
 	}
-	for range codeModelGlobals {
+	for range meter.Globals - meter.Clock {
 		m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
 	}
 	i32 := []wasm.Type{wasm.I32}
 	bulk := wasm.Signature{Params: []wasm.Type{wasm.I32, wasm.I32, wasm.I32}}
-	m.AddFunc(bulk, nil, a.bulk(wasm.MemoryCopy))
-	m.AddFunc(bulk, nil, a.bulk(wasm.MemoryFill))
+	addBulk := func(kind uint8, body wasm.Code) {
+		m.AddFunc(bulk, nil, body)
+		m.Funcs[len(m.Funcs)-1].Idioms = []wasm.Idiom{{Kind: kind, To: uint32(len(body))}}
+	}
+	addBulk(meter.Copy, a.bulk(wasm.MemoryCopy))
+	addBulk(meter.Fill, a.bulk(wasm.MemoryFill))
 	m.AddFunc(wasm.Signature{Params: i32, Results: i32}, nil, a.growth(maxPages))
 }
 
@@ -52,8 +59,8 @@ func (a added) bulk(op wasm.Op) wasm.Code {
 // shifted pushes a guest's address plus Base. One that could wrap around is out
 // of bounds, and is replaced by another that is.
 func shifted(c wasm.Code, address uint32) wasm.Code {
-	c = c.Get(address).I32(Base).Op(wasm.I32Add).I32(-1)
-	return c.Get(address).I32(MaxMemory).Op(wasm.I32LeU).Op(wasm.Select)
+	c = c.Get(address).I32(meter.Base).Op(wasm.I32Add).I32(-1)
+	return c.Get(address).I32(meter.MaxMemory).Op(wasm.I32LeU).Op(wasm.Select)
 }
 
 // growth replaces memory.grow. Within the limit it can't fail, as the host has
@@ -66,7 +73,7 @@ func (a added) growth(maxPages uint32) wasm.Code {
 	c = c.Op(wasm.GlobalGet, a.fuel).Get(pages).Op(wasm.I64ExtendI32U).I64(pricePage).Op(wasm.I64Mul)
 	c = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, a.fuel)
 	c = trapIfNegative(c.Op(wasm.GlobalGet, a.fuel))
-	return c.Get(pages).Op(wasm.MemoryGrow).I32(basePages).Op(wasm.I32Sub)
+	return c.Get(pages).Op(wasm.MemoryGrow).I32(meter.BasePages).Op(wasm.I32Sub)
 }
 
 // Fragments, each of which takes its operand from the stack.
@@ -75,5 +82,5 @@ func trapIfNegative(c wasm.Code) wasm.Code {
 	return c.I64(0).Op(wasm.I64LtS).Op(wasm.If).Op(wasm.Unreachable).Op(wasm.End)
 }
 
-func blockOf(c wasm.Code) wasm.Code { return c.I32(blockShift).Op(wasm.I32ShrU) }
+func blockOf(c wasm.Code) wasm.Code { return c.I32(meter.BlockShift).Op(wasm.I32ShrU) }
 func setMark(c wasm.Code) wasm.Code { return c.I32(1).Access(wasm.I32Store8, 0) }

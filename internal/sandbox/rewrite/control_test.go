@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"math"
 	"slices"
 
 	"meridian/internal/sandbox/wasm"
@@ -108,6 +109,22 @@ func (g *calculator) crowdedStatement() *term {
 	return g.record(g.numeric(t, 0))
 }
 
+// waitingOperands runs statements above operands for which package x64 has yet to emit code: locals, their sums, and constants.
+func (g *calculator) waitingOperands() *term {
+	s := g.statements()
+	for range 1 + g.IntN(pick(g.generator, 3, 6, 24)) {
+		t := g.anyType()
+		waiting := g.value(t, g.IntN(2))
+		if step := int64(pick[int32](g.generator, 1, -8, math.MaxInt32, math.MinInt32)); t == wasm.I64 && g.IntN(2) == 0 {
+			waiting = termOf(t, do(wasm.I64ExtendI32U).I64(step).Op(wasm.I64Add), g.value(wasm.I32, 0))
+		} else if t == wasm.I32 && g.IntN(2) == 0 {
+			waiting = termOf(t, const64(step).Op(pick(g.generator, wasm.I64Add, wasm.I64Sub)).Op(wasm.I32WrapI64), g.value(wasm.I64, 0))
+		}
+		s = g.record(termOf(t, nil, waiting, s))
+	}
+	return s
+}
+
 func (g *calculator) statements() *term {
 	all := termOf(statement, nil)
 	for n := 1 + g.IntN(5); n > 0 && g.budget > 0; n-- {
@@ -119,7 +136,9 @@ func (g *calculator) statements() *term {
 func (g *calculator) statement() *term {
 	depth, end := 1+g.IntN(4), do(wasm.End)
 	g.budget--
-	switch g.IntN(24) {
+	switch g.IntN(26) {
+	case 24, 25:
+		return g.waitingOperands()
 	case 0, 1:
 		return g.severalValues(depth)
 	case 2:

@@ -8,7 +8,7 @@ import "meridian/internal/sandbox/wasm"
 //	loop  block ... block  local.get n  br_table  end  <case>  end  <case> ...
 //
 // A jump to a later case can go there directly. That spares it the table and the
-// loop's fuel check. This file has the only changes that are made for speed alone.
+// loop's fuel check, and is the only change made for speed alone.
 type dispatch struct {
 	loop  int // its place among the scopes
 	local uint32
@@ -24,7 +24,7 @@ func (f *function) followDispatch(in wasm.Instruction) {
 	switch {
 	case in.Op == wasm.Loop && in.Width == 0:
 		f.head = top + 1
-	case in.Op == wasm.BrTable && f.isDispatch():
+	case in.Op == wasm.BrTable && f.head > 0 && f.recent[0].Op == wasm.LocalGet:
 		f.dispatch = dispatch{loop: f.head, local: f.recent[0].Index, cases: in.Targets, inner: top, open: top}
 		f.head = 0
 	case in.Op == wasm.Block && in.Width == 0 && f.recent[0].Op != wasm.LocalGet:
@@ -35,18 +35,6 @@ func (f *function) followDispatch(in wasm.Instruction) {
 	if in.Op == wasm.End {
 		f.dispatch.open = min(f.dispatch.open, top-1)
 	}
-}
-
-// isDispatch reports whether the next instruction, if it is a br_table, is a dispatch's.
-func (f *function) isDispatch() bool { return f.head > 0 && f.recent[0].Op == wasm.LocalGet }
-
-// firstCase emits a dispatch's table, and before it a branch for the case with which every call begins. A processor that
-// has not run the function lately can't guess where a table leads.
-func (f *function) firstCase(in wasm.Instruction) {
-	if len(in.Targets) > 0 && int(in.Targets[0]) < len(f.scopes)-1-f.head {
-		f.out = f.out.Op(wasm.I32Eqz).Op(wasm.BrIf, in.Targets[0]).Get(f.recent[0].Index)
-	}
-	f.out = append(f.out, in.Code...)
 }
 
 // shortcut returns the depth that a br should branch to.

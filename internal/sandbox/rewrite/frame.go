@@ -2,7 +2,7 @@ package rewrite
 
 import "meridian/internal/sandbox/wasm"
 
-// The engine gives a slot in the native frame to each value that ever has to leave its register, and never uses a slot twice.
+// wazero gives a slot in the native frame to each value that ever has to leave its register, and never uses a slot twice.
 // Which values do depends on the processor, so slots counts all that could. It leaves out only these:
 //
 //   - What makes no value: a branch, a copy to or from a local, or a small constant that the next instruction takes as it is.
@@ -13,6 +13,7 @@ import "meridian/internal/sandbox/wasm"
 // TestNoFrameIsLargerThanItsEstimate compares this with the compiler's frames.
 type slots struct {
 	count  int64
+	depth  int // of the operand stack, at its deepest
 	locals []localUse
 	clock  int  // counts instructions
 	joined int  // the clock where paths last joined
@@ -28,6 +29,7 @@ type localUse struct {
 
 const (
 	fixedSlots  = 64 // for saved registers, and the code that begins each function
+	addedSlots  = 32 // for the locals and operands that are added here
 	accessSlots = 2  // for checking an address
 )
 
@@ -40,7 +42,9 @@ func (f *function) frame() int64 {
 		}
 	}
 	// Format 25 took size.bytes from half as much stack, and whatever fitted then must fit now.
-	return min(8*count, 2*f.size.bytes())
+	forWazero := min(8*count, 2*f.size.bytes())
+	// Package x64 has a slot for each local and each depth, and checks its frames against this figure.
+	return max(forWazero, 8*int64(len(f.locals)+f.slots.depth+addedSlots))
 }
 
 // followSlots counts an instruction. The scopes are still those from before it.

@@ -1,10 +1,16 @@
 package rewrite
 
-import "meridian/internal/sandbox/wasm"
+import (
+	"meridian/internal/sandbox/meter"
+	"meridian/internal/sandbox/wasm"
+)
 
 // pricePage is the fuel for a page of new memory: the system must find and clear it.
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
+
+// freeLocals is how many locals a call sets to zero for nothing. Each further one has a surcharge of 1.
+const freeLocals = 64
 
 // price is the fuel for one instruction. None may rise from one release to the next, or a call that fitted its fuel would fail.
 func price(in wasm.Instruction) uint32 {
@@ -71,7 +77,7 @@ type stretch struct {
 // A payment is the price of a stretch, and its place in the code. The last is the current stretch's, if that has begun.
 type payment struct {
 	price uint32
-	blank wasm.Blank
+	blank blank
 }
 
 // longStretch is the price above which a stretch ends at the next branch.
@@ -92,8 +98,10 @@ type scope struct {
 // beginStretch emits the payment for the current stretch.
 func (f *function) beginStretch() {
 	var p payment
-	f.out, p.blank = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
+	from := len(f.out)
+	f.out, p.blank.place = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
 	f.out = f.out.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
+	p.blank.idiom = f.note(meter.Pay, 0, from)
 	f.stretch.begun, f.payments = true, append(f.payments, p)
 }
 
@@ -163,7 +171,9 @@ func (f *function) followBranches(in wasm.Instruction) {
 	if in.Op == wasm.Loop {
 		f.endStretch()
 		f.pay(1) // a turn tests the fuel
+		from := len(f.out)
 		f.out = trapIfNegative(f.out.Op(wasm.GlobalGet, f.fuel))
+		f.note(meter.CheckFuel, 0, from)
 	} else if f.payments[len(f.payments)-1].price > longStretch && f.stretch.begun {
 		f.endStretch()
 	}

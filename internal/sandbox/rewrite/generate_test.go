@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -73,14 +74,14 @@ func (g *generator) between(first, last wasm.Op) wasm.Op {
 // There are many, so that one store's mark seldom makes up for another's.
 func (g *generator) address() int32 {
 	if g.IntN(200) == 0 {
-		return pick[int32](g, -1, -Base, pages*wasm.PageSize-4, pages*wasm.PageSize, 1<<30)
+		return pick[int32](g, -1, -meter.Base, pages*wasm.PageSize-4, pages*wasm.PageSize, 1<<30)
 	}
-	return (8+g.Int32N(pages*wasm.PageSize/BlockSize/2))*BlockSize - 1
+	return (8+g.Int32N(pages*wasm.PageSize/meter.BlockSize/2))*meter.BlockSize - 1
 }
 
 // distance is an offset, a size, or a step from an address.
 func (g *generator) distance() int32 {
-	return pick[int32](g, 0, 0, 0, 1, 8, Overhang-8, Overhang-6, Overhang, BlockSize, 2*BlockSize)
+	return pick[int32](g, 0, 0, 0, 1, 8, meter.Overhang-8, meter.Overhang-6, meter.Overhang, meter.BlockSize, 2*meter.BlockSize)
 }
 
 func (g *generator) i32() {

@@ -3,11 +3,12 @@ package rewrite
 import (
 	"slices"
 
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
 // reach is how far above a marked address a store of any size may start.
-const reach = Overhang - 8
+const reach = meter.Overhang - 8
 
 // store emits a store and then its mark, unless an earlier mark covers it. The
 // store has checked the address, so the mark lies among the marks.
@@ -17,15 +18,23 @@ func (f *function) store(in wasm.Instruction) {
 		f.out = f.out.Access(in.Op, offset)
 		return
 	}
-	value, base := f.scratch(storedType(in.Op)), f.local(localAddress)
+	from, value, base := len(f.out), f.scratch(storedType(in.Op)), f.local(localAddress)
 	f.out = f.out.Op(wasm.LocalSet, value).Op(wasm.LocalTee, base).Get(value).Access(in.Op, offset).Get(base)
-	if in.Index > reach {
-		f.out = f.out.I32(int32(in.Index)).Op(wasm.I32Add)
-		address.plus += in.Index
-	}
+	plus := f.addDistant(in.Index)
+	address.plus += plus
 	f.out = setMark(blockOf(f.out))
 	f.slots.access()
+	f.note(meter.Store, plus, from)
 	f.tracker.marked = remember(f.tracker.marked, address)
+}
+
+// addDistant adds an offset that is out of reach to the address on the stack. It returns what it has added.
+func (f *function) addDistant(offset uint32) uint32 {
+	if offset <= reach {
+		return 0
+	}
+	f.out = f.out.I32(int32(offset)).Op(wasm.I32Add)
+	return offset
 }
 
 func storedType(op wasm.Op) wasm.Type {

@@ -15,10 +15,7 @@
 // The guest can't reach any of this. The globals, locals and functions that are
 // added have indices that package wasm refuses in the original. The marks lie
 // below Base, which is added to every address that the guest uses, in a way that
-// can't wrap around:
-//
-//	0       SavedGlobals    Tags     Ran   Base
-//	| marks | saved globals | caches | ran | the guest's memory, from its address 0 ...
+// can't wrap around. Package meter has that layout.
 package rewrite
 
 import (
@@ -26,41 +23,15 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
-
-// The layout of memory, in bytes.
-const (
-	// MaxMemory is the most memory that a guest may have.
-	MaxMemory = 64 << 20
-	// Byte i of memory is 1 if the guest may have written to its addresses from
-	// i*BlockSize up to (i+1)*BlockSize+Overhang. The overhang lets one mark
-	// serve a store that straddles two blocks, and all the fields of a small frame.
-	BlockSize = 1 << blockShift
-	Overhang  = 128
-	// SavedGlobals has eight bytes for each mutable global.
-	SavedGlobals = MaxMemory/BlockSize + 8
-	// Base is where the guest's address 0 is.
-	Base = basePages * wasm.PageSize
-
-	blockShift = 9
-	basePages  = codeEnd/wasm.PageSize + 1
-)
-
-// MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
-const MaxStack = 32 << 20
-
-const maxMutableGlobals = 64
-
-// AddedFuncs follow the original's: copy, fill, grow, the entry and Save.
-const AddedFuncs = 5
 
 // The exports that are added.
 const (
 	Fuel   = "sandbox.fuel"   // an i64 global
 	Stack  = "sandbox.stack"  // an i64 global
-	Credit = "sandbox.credit" // an i64 global: fuel that only detours may use
-	Watch  = "sandbox.watch"  // an i64 global: 0 or Watched
+	Credit = "sandbox.credit" // an i64 global: fuel that only surcharges may use
 	Start  = "sandbox.start"  // the original's start function, if it had one
 	Save   = "sandbox.save"   // a function that records the globals
 )
@@ -77,8 +48,8 @@ type added struct {
 // The memory's declared maximum is one page above what the guest can grow it to.
 // The host needs that page to shrink it again.
 func Module(m *wasm.Module, entry string) error {
-	if m.Memory.Min > MaxMemory/wasm.PageSize {
-		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", (uint64(m.Memory.Min)+15)/16, MaxMemory>>20)
+	if m.Memory.Min > meter.MaxMemory/wasm.PageSize {
+		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", (uint64(m.Memory.Min)+15)/16, meter.MaxMemory>>20)
 	}
 	save, restore, err := saveAndRestore(m.Globals)
 	if err != nil {
@@ -92,13 +63,17 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{fuel: globals, stack: globals + 1, credit: globals + 2, code: codeModel{globals + 3, globals + 4, globals + 5, globals + 6}, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	a := added{
+		fuel: globals + meter.Fuel, stack: globals + meter.Stack, credit: globals + meter.Credit,
+		code: codeModel{globals + meter.Clock, globals + meter.FreeUntil, globals + meter.Below},
+		copy: funcs, fill: funcs + 1, grow: funcs + 2,
+	}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}
-	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
+	maxPages := min(m.Memory.Max, meter.MaxMemory/wasm.PageSize) + meter.BasePages
 	a.addTo(m, maxPages)
-	if err := wrapEntry(m, entry, a.emptyCodeCache(restore).I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
+	if err := wrapEntry(m, entry, a.emptyCodeCache(restore).I64(meter.MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
 		return err
 	}
 	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})
@@ -106,9 +81,9 @@ func Module(m *wasm.Module, entry string) error {
 		m.Exports = append(m.Exports, wasm.Export{Name: Start, Index: *m.Start})
 		m.Start = nil
 	}
-	m.Memory = wasm.Limits{Min: m.Memory.Min + basePages, Max: maxPages + 1}
+	m.Memory = wasm.Limits{Min: m.Memory.Min + meter.BasePages, Max: maxPages + 1}
 	for i := range m.Data {
-		m.Data[i].Offset += Base
+		m.Data[i].Offset += meter.Base
 	}
 	return nil
 }
@@ -151,10 +126,10 @@ func saveAndRestore(globals []wasm.Global) (save, restore wasm.Code, err error) 
 		if !g.Mutable {
 			continue
 		}
-		if n == maxMutableGlobals {
-			return nil, nil, fmt.Errorf("it has more than %d mutable globals", maxMutableGlobals)
+		if n == meter.MaxMutableGlobals {
+			return nil, nil, fmt.Errorf("it has more than %d mutable globals", meter.MaxMutableGlobals)
 		}
-		nth, at := wasm.Op(wasm.I32-g.Type), SavedGlobals+8*n // types and opcodes have one order
+		nth, at := wasm.Op(wasm.I32-g.Type), meter.SavedGlobals+8*n // types and opcodes have one order
 		save = save.I32(0).Op(wasm.GlobalGet, uint32(i)).Access(wasm.I32Store+nth, at)
 		restore = restore.I32(0).Access(wasm.I32Load+nth, at).Op(wasm.GlobalSet, uint32(i))
 		n++

@@ -2,66 +2,42 @@ package rewrite
 
 import (
 	"bytes"
-	"context"
+	"fmt"
+	"maps"
 	"math"
-	"runtime"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 
-	"meridian/internal/sandbox/native"
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 	"meridian/internal/testing/slow"
 )
 
 const plenty = 1 << 40
 
-var engines = map[string]wazero.RuntimeConfig{
-	"default":     wazero.NewRuntimeConfig(),
-	"interpreter": wazero.NewRuntimeConfigInterpreter(),
-}
-
-func instantiate(t *testing.T, config wazero.RuntimeConfig, code []byte) api.Module {
+func instantiate(t *testing.T, e engine, m *wasm.Module) api.Module {
 	t.Helper()
-	r := wazero.NewRuntimeWithConfig(t.Context(), config)
-	t.Cleanup(func() { r.Close(context.Background()) })
-	m, free, err := instantiateCompacted(r, code)
+	instance, free, err := e(m)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(free)
-	return m
+	return instance
 }
 
-// instantiateCompacted runs a compiler's code as the sandbox does, but fails where that would fall back on the original.
-func instantiateCompacted(r wazero.Runtime, code []byte) (m api.Module, free func(), err error) {
-	compiled, err := r.CompileModule(context.Background(), code)
-	if err != nil {
-		return nil, nil, err
-	}
-	free = func() {}
-	if fields, err := native.FieldsOf(compiled); err == nil && runtime.GOARCH == "amd64" { // the interpreter has none
-		compacted, offsets, err := native.Compact(*fields.Code, *fields.Offsets)
-		if err != nil {
-			return nil, nil, err
-		}
-		mapped, err := native.Copy(bytes.NewReader(compacted), native.SumOf(compacted))
-		if err != nil {
-			return nil, nil, err
-		}
-		free = fields.Replace(mapped, offsets)
-	}
-	if m, err = r.InstantiateModule(context.Background(), compiled, wazero.NewModuleConfig()); err != nil {
-		free()
-	}
-	return m, free, err
+// everyEngine has the interpreter too.
+func everyEngine() map[string]engine {
+	all := maps.Clone(compilers)
+	all["interpreter"] = interpreter
+	return all
 }
 
 // rewritten returns an instance of the rewritten code, with plenty of fuel.
-func rewritten(t *testing.T, config wazero.RuntimeConfig, code []byte) api.Module {
+func rewritten(t *testing.T, e engine, code []byte) api.Module {
 	t.Helper()
 	m, err := wasm.Decode(code)
 	if err == nil {
@@ -70,7 +46,7 @@ func rewritten(t *testing.T, config wazero.RuntimeConfig, code []byte) api.Modul
 	if err != nil {
 		t.Fatal(err)
 	}
-	instance := instantiate(t, config, m.Encode())
+	instance := instantiate(t, e, m)
 	instance.ExportedGlobal(Fuel).(api.MutableGlobal).Set(plenty)
 	if _, err := instance.ExportedFunction(Save).Call(t.Context()); err != nil {
 		t.Fatal(err)
@@ -85,7 +61,7 @@ type ending struct {
 }
 
 func runEntry(t *testing.T, m api.Module) (e ending) {
-	results, err := m.ExportedFunction("entry").Call(t.Context(), 8*BlockSize-1)
+	results, err := m.ExportedFunction("entry").Call(t.Context(), 8*meter.BlockSize-1)
 	if err != nil {
 		e.trap, _, _ = strings.Cut(err.Error(), "\n")
 	} else {
@@ -95,46 +71,57 @@ func runEntry(t *testing.T, m api.Module) (e ending) {
 	return e
 }
 
-func memoryOf(m api.Module) []byte {
-	b, _ := m.Memory().Read(0, m.Memory().Size())
-	return b
-}
-
 func FuzzAgainstTheOriginal(f *testing.F) {
 	for seed := range slow.Size[uint64](100, 400) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		code := generate(seed).Encode()
-		original := instantiate(t, engines["interpreter"], code)
-		before := slices.Concat(memoryOf(original), make([]byte, 2*wasm.PageSize))
+		original := instantiate(t, interpreter, generate(seed))
+		_, before := memoryOf(original, false)
+		before = slices.Concat(before, make([]byte, 2*wasm.PageSize))
 		want := runEntry(t, original)
+		_, wantMemory := memoryOf(original, false)
 		var fuels []uint64
-		for name, config := range engines {
-			m := rewritten(t, config, code)
+		for name, e := range everyEngine() {
+			m := rewritten(t, e, code)
 			if got := runEntry(t, m); got != want {
 				t.Fatalf("%s: got %+v, want %+v", name, got, want)
 			}
-			if !bytes.Equal(memoryOf(m)[Base:], memoryOf(original)) {
+			meters, memory := memoryOf(m, true)
+			if !bytes.Equal(memory, wantMemory) {
 				t.Fatalf("%s: memory differs", name)
 			}
-			checkMarks(t, memoryOf(m), before)
+			checkMarks(t, meters, memory, before)
 			fuels = append(fuels, plenty-m.ExportedGlobal(Fuel).Get())
 		}
-		if fuels[0] != fuels[1] || fuels[0] < 4*want.steps {
+		if slices.Min(fuels) != slices.Max(fuels) || fuels[0] < 4*want.steps {
 			t.Fatalf("%d steps of at least 4 instructions used %v fuel", want.steps, fuels)
 		}
+		checkRunningOut(t, code, 1+rand.New(rand.NewPCG(seed, 1)).Uint64N(fuels[0]))
 	})
 }
 
-func checkMarks(t *testing.T, memory, before []byte) {
-	after := memory[Base:]
-	for block := range len(after) / BlockSize {
-		from, to := block*BlockSize, (block+1)*BlockSize
-		if block > 0 && memory[block-1] == 1 {
-			from += Overhang
+// checkRunningOut checks that all engines stop at the same instruction.
+func checkRunningOut(t *testing.T, code []byte, fuel uint64) {
+	ends := map[string]string{}
+	for name, e := range everyEngine() {
+		m := rewritten(t, e, code)
+		m.ExportedGlobal(Fuel).(api.MutableGlobal).Set(fuel)
+		ends[fmt.Sprint(runEntry(t, m), int64(m.ExportedGlobal(Fuel).Get()))] = name
+	}
+	if len(ends) > 1 {
+		t.Fatalf("with %d fuel: %v", fuel, ends)
+	}
+}
+
+func checkMarks(t *testing.T, marks, after, before []byte) {
+	for block := range len(after) / meter.BlockSize {
+		from, to := block*meter.BlockSize, (block+1)*meter.BlockSize
+		if block > 0 && marks[block-1] == 1 {
+			from += meter.Overhang
 		}
-		if memory[block] != 1 && !bytes.Equal(after[from:to], before[from:to]) {
+		if marks[block] != 1 && !bytes.Equal(after[from:to], before[from:to]) {
 			t.Fatalf("block %d changed without a mark", block)
 		}
 	}
@@ -152,8 +139,8 @@ func TestArithmeticGivesOneNaN(t *testing.T) {
 	odd32, odd64 := wasm.Code{}.F32(0xffa12345), wasm.Code{}.F64(0xfff4000000012345)
 	check := func(result wasm.Type, want uint64, operand wasm.Code, op wasm.Op) {
 		code := moduleOf(result, slices.Repeat(operand, op.Operands()).Op(op))
-		for name, config := range engines {
-			got, err := rewritten(t, config, code).ExportedFunction("entry").Call(t.Context())
+		for name, e := range everyEngine() {
+			got, err := rewritten(t, e, code).ExportedFunction("entry").Call(t.Context())
 			if err != nil || got[0] != want {
 				t.Errorf("%s: op %#x gave %x, %v", name, op, got, err)
 			}
@@ -175,10 +162,12 @@ func TestDepthIsGivenBack(t *testing.T) {
 	body := count.I32(1).Op(wasm.I32LeU).Op(wasm.If).
 		Op(wasm.Loop).Op(wasm.Call, 0).I32(1e6).Op(wasm.I32LtS).Op(wasm.BrIf, 0).Op(wasm.End).
 		Op(wasm.End).Op(wasm.GlobalGet, 0)
-	entry := rewritten(t, engines["default"], moduleOf(wasm.I32, body)).ExportedFunction("entry")
-	for range 2 { // the second time also needs the global put back
-		if got, err := entry.Call(t.Context()); err != nil || got[0] != 1e6 {
-			t.Fatalf("got %v, %v", got, err)
+	for name, e := range compilers {
+		entry := rewritten(t, e, moduleOf(wasm.I32, body)).ExportedFunction("entry")
+		for range 2 { // the second time also needs the global put back
+			if got, err := entry.Call(t.Context()); err != nil || got[0] != 1e6 {
+				t.Fatalf("%s: got %v, %v", name, got, err)
+			}
 		}
 	}
 }

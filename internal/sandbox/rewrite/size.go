@@ -3,14 +3,14 @@ package rewrite
 import (
 	"errors"
 
+	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
 // Limits on code. They keep from the compiler what it could never finish, and are too wide to stop ordinary code
 // before sandbox.Engine.CheckApart does, which measures what compiling really takes.
 const (
-	maxFrame     = 8 << 20   // bytes
-	maxAllFrames = 256 << 20 // of all functions, by size.bytes; it grows with the compiler's linear work
+	maxAllFrames = 256 << 20 // bytes of all functions, by size.bytes; it grows with the compiler's linear work
 	maxMoves     = 768 << 10 // of one function; each takes the compiler some hundreds of bytes
 	maxAllMoves  = 24 << 20
 	maxTangle    = 2 << 30 // of all functions; up to a minute of its quadratic work
@@ -74,7 +74,7 @@ func (b *budget) spend(s size) error {
 	b.moves += s.moves
 	b.tangle += s.branches * (s.branches + 10*s.loops)
 	switch {
-	case s.frame > maxFrame || s.moves > maxMoves:
+	case s.frame > meter.MaxFrame || s.moves > maxMoves:
 		return errors.New("it is too large or too complex: split it")
 	case b.frames > maxAllFrames || b.moves > maxAllMoves || b.tangle > maxTangle:
 		return errors.New("the code up to here is too complex to compile")

@@ -9,7 +9,7 @@ import (
 // Limits on a module's shape. They bound the memory that a few hostile bytes can claim.
 const (
 	maxSignatures = 4096
-	maxArity      = 64
+	MaxArity      = 64
 	maxImports    = 256
 	maxFuncs      = 100_000
 	maxLocals     = 4096    // of one function
@@ -102,8 +102,8 @@ func (d *decoder) signature() {
 		d.fail("only function types are supported")
 	}
 	var s Signature
-	d.each("parameters", maxArity, func() { s.Params = append(s.Params, d.valueType()) })
-	d.each("results", maxArity, func() { s.Results = append(s.Results, d.valueType()) })
+	d.each("parameters", MaxArity, func() { s.Params = append(s.Params, d.valueType()) })
+	d.each("results", MaxArity, func() { s.Results = append(s.Results, d.valueType()) })
 	d.Signatures = append(d.Signatures, s)
 }
 

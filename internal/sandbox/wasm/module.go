@@ -50,6 +50,15 @@ type Func struct {
 	Signature uint32
 	Locals    []Type // numbered after the parameters
 	Body      Code   // with its final End
+	Idioms    []Idiom
+}
+
+// An Idiom tells a compiler what some of a body's instructions amount to. It is not encoded, so no module can bring its own.
+// A function's are in order, and don't overlap. Package meter has the kinds.
+type Idiom struct {
+	Kind     uint8
+	N        uint32
+	From, To uint32 // offsets in the body
 }
 
 // Limits are the sizes of a memory, in pages.
@@ -101,6 +110,12 @@ func (m *Module) SignatureOf(f uint32) Signature {
 	return m.Signatures[m.Funcs[int(f)-len(m.Imports)].Signature]
 }
 
+// InitialValue returns the bits of a global's constant.
+func (m *Module) InitialValue(global uint32) uint64 {
+	r := reader{rest: m.Globals[global].Init}
+	return r.instruction(m, 0).Bits()
+}
+
 // AddSignature appends a signature and returns its index.
 func (m *Module) AddSignature(s Signature) uint32 {
 	m.Signatures = append(m.Signatures, s)
@@ -109,7 +124,7 @@ func (m *Module) AddSignature(s Signature) uint32 {
 
 // AddFunc appends a function, ends its body, and returns its index.
 func (m *Module) AddFunc(s Signature, locals []Type, body Code) uint32 {
-	m.Funcs = append(m.Funcs, Func{m.AddSignature(s), locals, body.Op(End)})
+	m.Funcs = append(m.Funcs, Func{Signature: m.AddSignature(s), Locals: locals, Body: body.Op(End)})
 	return m.NumFuncs() - 1
 }
 

@@ -334,7 +334,6 @@ func (m *heldMemory) add(bytes int) {
 }
 
 func (p heavyProgram) Bytes() (own, shared int) { return p.bytes, 0 }
-func (heavyProgram) Rest()                      {}
 func (p heavyProgram) Close()                   { p.held.add(-p.bytes) }
 
 func TestInstancesStayWithinTheirMemoryAndLargeOnesGoFirst(t *testing.T) {

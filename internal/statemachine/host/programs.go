@@ -219,9 +219,6 @@ func (pool *programs) take(m *loadedModule) loan {
 func (pool *programs) takeBack(w *shard) {
 	for _, l := range w.loans {
 		pool.lent -= l.pinned
-		if p, ok := l.program.(sandbox.Resident); ok && w.host.round.manyModules {
-			p.Rest()
-		}
 		pool.putIdle(l, w.limits)
 	}
 	clear(w.loans)
