@@ -66,7 +66,7 @@ var buildVersion = sync.OnceValue(func() [16]byte {
 			}
 		}
 	}
-	fmt.Fprintln(h, runtime.Version(), runtime.GOOS, runtime.GOARCH, cpu.X86, cpu.ARM64, os.Getpagesize())
+	fmt.Fprintln(h, runtime.Version(), runtime.GOOS, runtime.GOARCH, cpu.X86, cpu.ARM64, usesOwnCompiler(), os.Getpagesize())
 	return h.Sum128().Bytes()
 })
 

@@ -1,9 +1,7 @@
 package sandbox
 
 import (
-	"flag"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -11,15 +9,6 @@ import (
 	"meridian/internal/sandbox/meter"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
 )
-
-var withWazero = flag.Bool("wazero", false, "test the compiler that other systems use")
-
-func TestMain(m *testing.M) {
-	if flag.Parse(); *withWazero {
-		engine.compile = buildWithWazero
-	}
-	os.Exit(m.Run())
-}
 
 func loadWith(t testing.TB, compile compiler, code []byte) Program {
 	t.Helper()

@@ -14,9 +14,9 @@ import (
 // Both lie outside the Go heap, with room to grow in place. The image is zero beyond its end, as grown memory must be, and
 // only pages that were written take up room.
 type memory struct {
-	guest     []byte // from the guest's address 0 to its present size
-	meters    []byte // as package meter lays them out, with the marks first
-	regions   []byte // if not nil, only these parts of the marks can have any
+	guest     []byte      // from the guest's address 0 to its present size
+	meters    []byte      // as package meter lays them out, with the marks first
+	marked    *x64.Marked // lists those marks, or is nil
 	image     []byte
 	imageSize int
 	written   []bool // for each page within the image's size, whether it may be a private copy
@@ -29,8 +29,6 @@ const (
 	keptGrowth = 4 << 20
 	// countedPage is the unit in which written memory is counted: the usual size of the system's pages.
 	countedPage = 4 << 10
-
-	blocksPerRegion = 1 << (x64.RegionShift - meter.BlockShift)
 )
 
 // read returns n bytes at a guest's address, if they exist.
@@ -47,9 +45,11 @@ func (m *memory) write(address, n uint32) ([]byte, bool) {
 	b, ok := m.read(address, n)
 	if ok {
 		for i := address / meter.BlockSize; i <= (address+n)/meter.BlockSize; i++ {
-			if m.meters[i] = 1; m.regions != nil {
-				m.regions[i/blocksPerRegion] = 1
+			if list := m.marked; list != nil && m.meters[i] == 0 {
+				list.Blocks[list.Count] = i
+				list.Count++
 			}
+			m.meters[i] = 1
 		}
 	}
 	return b, ok
@@ -64,8 +64,9 @@ func (m *memory) tags() []byte { return m.meters[meter.Tags:][:meter.TagsBytes] 
 // clearMeters follows an initialisation, which is not undone.
 func (m *memory) clearMeters() {
 	clear(m.liveMarks())
-	clear(m.regions)
-	clear(m.tags())
+	if clear(m.tags()); m.marked != nil {
+		m.marked.Count = 0
+	}
 }
 
 // keep makes the present contents the image, which is the instance's own.
@@ -88,43 +89,35 @@ func (m *memory) residentBytes() int { return m.private + m.grown }
 
 // reset puts the image back, and returns the price of doing so. It leaves the size as it is.
 func (m *memory) reset() (price int64) {
-	marks, dirty := len(m.liveMarks()), 0
-	if m.regions == nil {
-		dirty = m.putBack(0, marks)
+	marks, dirty := m.liveMarks(), 0
+	if list := m.marked; list != nil {
+		for _, block := range list.Blocks[:list.Count] {
+			m.putBack(int(block))
+		}
+		dirty, list.Count = int(list.Count), 0
 	} else {
-		for regions, i := m.regions[:marks/blocksPerRegion+1], 0; ; {
-			skip := bytes.IndexByte(regions[i:], 1)
+		for block := 0; ; dirty++ {
+			skip := bytes.IndexByte(marks[block:], 1)
 			if skip < 0 {
 				break
 			}
-			i += skip
-			regions[i] = 0
-			dirty += m.putBack(i*blocksPerRegion, (i+1)*blocksPerRegion)
+			block += skip
+			m.putBack(block)
 		}
 	}
 	clear(m.tags())
-	return int64(marks/blocksPerPrice + dirty*priceDirty)
+	return int64(len(marks)/blocksPerPrice + dirty*priceDirty)
 }
 
-// putBack undoes the writes to some blocks, and returns how many were marked.
-func (m *memory) putBack(i, end int) (dirty int) {
-	for marks := m.meters[:min(end, len(m.liveMarks()))]; ; {
-		skip := bytes.IndexByte(marks[i:], 1)
-		if skip < 0 {
-			return dirty
-		}
-		i += skip
-		from := i * meter.BlockSize
-		for ; i < len(marks) && marks[i] != 0; i++ {
-			marks[i] = 0
-			dirty++
-		}
-		to := min(i*meter.BlockSize+meter.Overhang, len(m.guest))
-		copy(m.guest[from:to], m.image[from:to])
-		for page := from / countedPage; page <= to/countedPage && page < len(m.written); page++ {
-			if !m.written[page] {
-				m.written[page], m.private = true, m.private+countedPage
-			}
+// putBack undoes the writes to a marked block.
+func (m *memory) putBack(block int) {
+	from := block * meter.BlockSize
+	to := min(from+meter.BlockSize+meter.Overhang, len(m.guest))
+	copy(m.guest[from:to], m.image[from:to])
+	m.meters[block] = 0
+	for page := from / countedPage; page <= to/countedPage && page < len(m.written); page++ {
+		if !m.written[page] {
+			m.written[page], m.private = true, m.private+countedPage
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (r *ownRunner) begin(fuel, credit int64) (err error) {
 	}
 	*r.workspace.Fuel(), *r.workspace.Credit() = fuel, credit
 	m := &r.p.memory
-	m.meters, m.regions = r.workspace.Meters(), r.workspace.Regions()
+	m.meters, m.marked = r.workspace.Meters(), r.workspace.Marked()
 	if m.image == nil { // it is yet to be initialised
 		for i, bits := range r.Globals {
 			*r.workspace.Global(i) = bits
@@ -142,7 +142,7 @@ func (r *ownRunner) begin(fuel, credit int64) (err error) {
 
 func (r *ownRunner) end() {
 	r.workspace.Release()
-	r.workspace, r.p.memory.meters, r.p.memory.regions = nil, nil, nil
+	r.workspace, r.p.memory.meters, r.p.memory.marked = nil, nil, nil
 }
 
 func (r *ownRunner) call(export string) (h *halt) {
@@ -161,7 +161,10 @@ func (r *ownRunner) call(export string) (h *halt) {
 	}()
 	*w.Stack(), w.Args()[0] = meter.MaxStack, r.p.args[0]
 	if err := w.Call(function); err != nil {
-		return &halt{err.Error(), *w.Stack() < 0, err == x64.StackOverflow, w.Trace(maxTrace)}
+		if h = (&halt{err.Error(), *w.Stack() < 0, err == x64.StackOverflow, w.Trace(maxTrace)}); h.tooDeep || h.overflowed {
+			w.FreeStack()
+		}
+		return h
 	}
 	r.p.args[0] = w.Args()[0]
 	return nil

@@ -1,6 +1,9 @@
 package sandbox
 
 import (
+	"os"
+	"sync"
+
 	"meridian/internal/sandbox/wasm"
 	"meridian/internal/sandbox/x64"
 )
@@ -12,8 +15,13 @@ import (
 // take the data out of the module, and enlarge its memory.
 type compiler func(m *wasm.Module, a *artifact, initialise func(executable) error) ([]byte, error)
 
+// compilerVariable chooses wazero's compiler, with the value "wazero". A call then takes a fifth more CPU time: see journal/own-back-end.md.
+const compilerVariable = "MERIDIAN_COMPILER"
+
+var usesOwnCompiler = sync.OnceValue(func() bool { return x64.Supported() && os.Getenv(compilerVariable) != "wazero" })
+
 func bestCompiler() compiler {
-	if x64.Supported() {
+	if usesOwnCompiler() {
 		return buildOwn
 	}
 	return buildWithWazero

@@ -6,15 +6,15 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
-	"meridian/internal/sandbox/x64"
 )
 
 func TestAllOfThisWithTheCompilerOfOtherSystems(t *testing.T) {
-	if *withWazero || !x64.Supported() {
+	if !usesOwnCompiler() {
 		t.Skip("the other tests do that")
 	}
-	if output, err := exec.CommandContext(t.Context(), os.Args[0], "-wazero").CombinedOutput(); err != nil {
+	again := exec.CommandContext(t.Context(), os.Args[0])
+	again.Env = append(os.Environ(), compilerVariable+"=wazero")
+	if output, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -33,7 +32,7 @@ func TestCopiesAndFillsOfEverySize(t *testing.T) {
 						} else {
 							copy(want[to:], bytes.Repeat([]byte{from % 256}, size))
 						}
-						clear(meters[:meter.SavedGlobals])
+						clearMarks(instance, meters)
 						if _, err := instance.ExportedFunction("entry").Call(t.Context(), uint64(to), from, uint64(size)); err != nil || !bytes.Equal(got, want) {
 							t.Fatalf("%s: %#x of %d bytes to %d went wrong: %v", name, op, size, to, err)
 						}

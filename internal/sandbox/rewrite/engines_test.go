@@ -79,7 +79,7 @@ func instantiateOwn(source *wasm.Module) (api.Module, func(), error) {
 	}
 	return m, func() {
 		clear(m.workspace.Meters()[:meter.Stamps])
-		clear(m.workspace.Regions())
+		m.workspace.Marked().Count = 0
 		m.workspace.Release()
 		memory.Close()
 		code.Close()
@@ -161,17 +161,23 @@ func (m *ownModule) global(index uint32) ownGlobal {
 	return globalAt(all[index].Type, m.workspace.Global(len(before)))
 }
 
+// clearMarks does what the host does between runs.
+func clearMarks(m api.Module, meters []byte) {
+	clear(meters[:meter.SavedGlobals])
+	if own, ok := m.(*ownModule); ok {
+		own.workspace.Marked().Count = 0
+	}
+}
+
 // memoryOf returns a rewritten module's meters, without the stamps, and a guest's memory. An original has no meters.
 func memoryOf(m api.Module, rewritten bool) (meters, guest []byte) {
 	if own, ok := m.(*ownModule); ok {
 		meters = own.workspace.Meters()[:meter.Stamps]
-		for block := 0; block < meter.SavedGlobals; block++ {
-			skip := bytes.IndexByte(meters[block:meter.SavedGlobals], 1)
-			if block += skip; skip < 0 {
-				break
-			} else if own.workspace.Regions()[block*meter.BlockSize>>x64.RegionShift] != 1 {
-				panic("a marked block's region is not marked")
-			}
+		list := own.workspace.Marked()
+		listed := slices.Compact(slices.Sorted(slices.Values(list.Blocks[:list.Count])))
+		if len(listed) != int(list.Count) || len(listed) != bytes.Count(meters[:meter.SavedGlobals], []byte{1}) ||
+			slices.ContainsFunc(listed, func(block uint32) bool { return meters[block] != 1 }) {
+			panic("the list of marks differs from the marks")
 		}
 		return meters, own.guest.Memory.Bytes()
 	}

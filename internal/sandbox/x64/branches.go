@@ -170,7 +170,7 @@ func (f *function) leaveBy(cases []uint32) {
 		f.bind(rest)
 	}
 	last, table := len(cases)-1, f.newLabel()
-	f.withNumber(0, compare, rcx.place(), int32(last))
+	f.withNumber(wide, compare, rcx.place(), int32(last))
 	f.jumpIf(aboveOrEqual, labels[cases[last]])
 	f.addressInto(rax)
 	f.link(link{kind: labelDistance, target: table, size: 4})

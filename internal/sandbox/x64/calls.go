@@ -64,22 +64,18 @@ func (f *function) callIndirect(s *step) {
 	f.load(rcx, index)
 	f.release(index)
 	f.callAs(s, f.Signatures[s.index], func() {
-		f.withNumber(0, compare, rcx.place(), int32(f.TableSize))
+		f.withNumber(wide, compare, rcx.place(), int32(f.TableSize))
 		f.jumpIf(aboveOrEqual, f.trap(badTableIndex))
 		f.addressInto(rdx)
 		f.distanceTo(routineTable)
-		target, signature, wrong := rdx.indexed(rcx, 0).scaled(3), rdx.indexed(rcx, 4).scaled(3), f.newLabel()
+		target, signature := rdx.indexed(rcx, 0).scaled(3), rdx.indexed(rcx, 4).scaled(3)
+		f.withNumber(0, compare, signature, 0)
+		f.jumpIf(equal, f.trap(badTableIndex))
 		f.withNumber(0, compare, signature, f.signatures[s.index])
-		f.jumpIf(notEqual, wrong)
+		f.jumpIf(notEqual, f.trap(badSignature))
 		f.op(opSigned32, rcx, target)
 		f.op(wide|add.opcode(), rcx, rdx.place())
 		f.callTo(rcx.place())
-		f.later(func() {
-			f.bind(wrong)
-			f.withNumber(0, compare, signature, 0)
-			f.jumpIf(equal, f.trap(badTableIndex))
-			f.jump(f.trap(badSignature))
-		})
 	})
 }
 
@@ -115,7 +111,7 @@ func (m *module) emitRoutines(a *assembler) {
 		a.finish(m, 0)
 	}
 	emit(routineLookUp, func() { a.lookUpRCX(); a.ret() })
-	emit(routineMark, func() { a.markRAX(); a.ret() })
+	emit(routineMark, a.markRAX)
 	emit(routineExit, a.exit)
 	emit(routineFetch, a.fetch)
 	for t := unreachable; t < StackOverflow; t++ {

@@ -1,7 +1,7 @@
 // Package x64 compiles a rewritten module for amd64, and runs it on Linux.
 //
 // It computes exactly what wazero does with the same module, fuel and traps included, so replicas on other systems agree.
-// It is several times as quick because it knows the sandbox (journal/own-compiler.md):
+// It is several times as quick because it knows the sandbox (journal/own-back-end.md):
 //
 //   - No load or store tests its bounds. Whatever 32 bits can name is reserved, and a fault there is the trap (fault_linux_amd64.s).
 //   - The fuel, the guest's memory and the meters each have a register, and the meters' idioms have code of their own.
@@ -11,6 +11,9 @@
 // A function is compiled in three passes: steps.go reads it, locals.go gives its busiest locals a register each for the whole
 // function, and function.go emits each step. The module must be valid. Even so each operand's type is checked again, and the
 // instructions that the rewriter replaces by detours are refused.
+//
+// A fault in those passes can give a wrong result, but can't let a guest out: verify.go reads the finished code again, and refuses
+// a module unless each instruction is seen to stay in the guest's memory, its frame or its function.
 package x64
 
 import (
@@ -64,9 +67,10 @@ type module struct {
 	layout     Layout
 	routines   map[routine]int32
 	references []reference
-	signatures []int32 // a number for each, which is the same for equal ones and never 0
-	globals    []place // of the mutable ones
-	added      uint32  // the index of the first global that the rewriter has added
+	signatures []int32         // a number for each, which is the same for equal ones and never 0
+	globals    []place         // of the mutable ones
+	fixed      map[uint32]bool // the functions whose code no module has a say in
+	added      uint32          // the index of the first global that the rewriter has added
 }
 
 // A reference is a distance of four bytes.
@@ -90,7 +94,7 @@ func Compile(source *wasm.Module) (code []byte, _ Layout, err error) {
 			err = fmt.Errorf("the compiler failed on it: %v", cause)
 		}
 	}()
-	m := &module{Module: source, routines: map[routine]int32{}, added: uint32(len(source.Globals) - meter.Globals)}
+	m := &module{Module: source, routines: map[routine]int32{}, fixed: map[uint32]bool{}, added: uint32(len(source.Globals) - meter.Globals)}
 	m.numberSignatures()
 	m.placeGlobals()
 	f := &function{module: m}
@@ -105,6 +109,13 @@ func Compile(source *wasm.Module) (code []byte, _ Layout, err error) {
 	}
 	m.layout.Starts, m.layout.Exit = append(m.layout.Starts, int32(len(m.out))), m.routines[routineExit]
 	m.emitTable()
+	m.resolve()
+	m.verify()
+	return m.out, m.layout, nil
+}
+
+// resolve fills in the references.
+func (m *module) resolve() {
 	for _, r := range m.references {
 		to := m.routines[r.to]
 		if r.to >= 0 {
@@ -112,7 +123,6 @@ func Compile(source *wasm.Module) (code []byte, _ Layout, err error) {
 		}
 		le.PutUint32(m.out[r.end-4:], uint32(to-r.end))
 	}
-	return m.out, m.layout, nil
 }
 
 func (m *module) align() {

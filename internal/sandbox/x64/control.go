@@ -7,18 +7,16 @@ import (
 	"meridian/internal/sandbox/wasm"
 )
 
-// A Workspace's marks have a second level, so that the host needn't look at them all.
-const (
-	// RegionShift gives the region of a guest's address. A region is marked if any of its blocks is.
-	RegionShift = 16
-	regionCount = meter.MaxMemory>>RegionShift + 8
-)
+// Marked lists the blocks whose marks are set, so that the host needn't look for them.
+type Marked struct {
+	Count  uint32
+	Blocks [meter.MaxMemory/meter.BlockSize + 1]uint32
+}
 
 // control is what Go and machine code share. It lies just below the address in regMeters, so the fields that code names most
 // are last, where one byte of offset reaches them. Below it is the stack.
 type control struct {
-	regions [regionCount]byte
-	args    [wasm.MaxArity]uint64
+	marked Marked
 
 	seal               uint64 // this control's address, mixed with sealMask
 	codeFrom, codeTo   uintptr
@@ -28,11 +26,14 @@ type control struct {
 	fuel               int64  // while regFuel doesn't hold it
 	goSP, goBP, goBack uintptr
 	guestSP            uintptr
-	clock, freeUntil   int64
-	credit int64
 
-	globals      [meter.MaxMutableGlobals]uint64 // the module's mutable ones, backward
-	below, stack int64
+	// A guest's functions may name the rest. Go trusts none of it.
+	args             [wasm.MaxArity]uint64
+	pages            uint64 // the size of the guest's memory, with meter.BasePages
+	clock, freeUntil int64
+	credit           int64
+	globals          [meter.MaxMutableGlobals]uint64 // the module's mutable ones, backward
+	below, stack     int64
 }
 
 const (
@@ -43,7 +44,9 @@ const (
 func controlAt(offset uintptr) place { return regMeters.at(int32(offset) - int32(controlBytes)) }
 
 var (
-	atRegions   = controlAt(unsafe.Offsetof(control{}.regions))
+	atMarked    = controlAt(unsafe.Offsetof(control{}.marked.Count))
+	atBlocks    = controlAt(unsafe.Offsetof(control{}.marked.Blocks))
+	atPages     = controlAt(unsafe.Offsetof(control{}.pages))
 	atSize      = controlAt(unsafe.Offsetof(control{}.size))
 	atFuel      = controlAt(unsafe.Offsetof(control{}.fuel))
 	atGoSP      = controlAt(unsafe.Offsetof(control{}.goSP))
@@ -52,7 +55,7 @@ var (
 	atGuestSP   = controlAt(unsafe.Offsetof(control{}.guestSP))
 	atClock     = controlAt(unsafe.Offsetof(control{}.clock))
 	atFreeUntil = controlAt(unsafe.Offsetof(control{}.freeUntil))
-	atCredit = controlAt(unsafe.Offsetof(control{}.credit))
+	atCredit    = controlAt(unsafe.Offsetof(control{}.credit))
 	atBelow     = controlAt(unsafe.Offsetof(control{}.below))
 	atStack     = controlAt(unsafe.Offsetof(control{}.stack))
 )

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
 )
 
@@ -32,6 +31,7 @@ func (f *function) compile(index uint32) (frame int32) {
 	f.reset()
 	if int(index) < len(f.Imports) { // for the table, and for exports
 		f.leaveFor(int32(index))
+		f.fixed[index] = true
 		return 0
 	}
 	source := f.Funcs[int(index)-len(f.Imports)]
@@ -50,6 +50,7 @@ func (f *function) compile(index uint32) (frame int32) {
 
 	if op := f.steps[0].op; op == opCopy || op == opFill {
 		f.bulk(op)
+		f.fixed[index] = true
 	} else {
 		for f.prologue(); f.at < len(f.steps); f.at++ {
 			f.emit(&f.steps[f.at])
@@ -122,7 +123,6 @@ func (f *function) prologue() {
 
 // zeroSlots leaves rax alone.
 func (f *function) zeroSlots(from, to int32) {
-	const mostUnrolled = 256
 	if from == to {
 		return
 	}
@@ -131,18 +131,9 @@ func (f *function) zeroSlots(from, to int32) {
 		f.op(wide|opFromSSE, xmm0, rsp.at(from))
 		from += 8
 	}
-	if to-from <= mostUnrolled {
-		for ; from < to; from += 16 {
-			f.op(opMoveSSETo, xmm0, rsp.at(from))
-		}
-		return
+	for ; from < to; from += 16 {
+		f.op(opMoveSSETo, xmm0, rsp.at(from))
 	}
-	again := f.newLabel()
-	f.number(rcx, int64(to-from))
-	f.bind(again)
-	f.op(opMoveSSETo, xmm0, rsp.indexed(rcx, from-16))
-	f.withNumber(0, sub, rcx.place(), 16)
-	f.jumpIf(notEqual, again)
 }
 
 // epilogue returns the top operands.
@@ -210,9 +201,9 @@ func (f *function) emit(s *step) {
 	case op.IsStore():
 		f.storeMemory(s)
 	case op == wasm.MemorySize:
-		f.op(opMove, rcx, atSize)
-		f.shiftBy(0, right, rcx, 16)
-		f.pushCopy(value{kind: inRegister, typ: wasm.I32, reg: rcx, n: meter.BasePages})
+		r := f.destination(value{}, value{})
+		f.op(opMove, r, atPages)
+		f.push(computed(wasm.I32, r))
 	case op == wasm.MemoryGrow:
 		f.callAs(s, wasm.Signature{Params: []wasm.Type{wasm.I32}, Results: []wasm.Type{wasm.I32}}, func() { f.callGo(growReason) })
 	case op.In(wasm.I32Const, wasm.F64Const):

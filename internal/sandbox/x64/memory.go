@@ -9,22 +9,19 @@ import (
 // All of them beyond its memory must fault.
 const Reserved = 1<<32 + meter.MaxMemory + wasm.PageSize
 
-// access returns the place of a load or a store. It may change rax. This is all that keeps a guest in its memory.
+// access returns the place of a load or a store, which must be the next instruction. A variable address always goes through eax,
+// whatever is believed of its register's upper half, so that verify can see that it stays within Reserved.
 func (f *function) access(address value, offset uint32) place {
 	if offset < meter.Base { // only the rewriter's own code has such an offset
-		must(address.kind == constant && address.n == 0 && offset <= meter.Base-8, "the meters are reached by a variable address")
+		must(address.kind == constant && address.n == 0, "the meters are reached by a variable address")
 		return regMeters.at(int32(offset))
 	}
 	distance := int64(offset - meter.Base)
 	if address.kind == constant {
 		return regMemory.at(int32(min(distance+int64(uint32(address.n)), meter.MaxMemory)))
 	}
-	index := address.reg
-	if address.kind != inRegister || !address.clean || address.n != 0 {
-		index = rax
-		f.load(rax, address)
-	}
-	return regMemory.indexed(index, int32(min(distance, meter.MaxMemory)))
+	f.load(rax, address)
+	return regMemory.indexed(rax, int32(min(distance, meter.MaxMemory)))
 }
 
 // loadOps are in the order of WebAssembly's, from I32Load.
@@ -51,10 +48,13 @@ func (f *function) storeMemory(s *step) {
 	kind := stores[s.op-wasm.I32Store]
 	v := f.pop(kind.typ)
 	address := f.pop(wasm.I32)
-	to := f.access(address, s.index)
-	f.store(kind.bytes, to, v, rcx)
+	stored := v
+	if !v.isImmediate() {
+		stored = value{kind: inRegister, typ: v.typ, reg: f.register(v, rcx)}
+	}
+	f.store(kind.bytes, f.access(address, s.index), stored, rcx)
 	if s.marked { // the store has not faulted, so this address lies in the guest's memory
-		f.mark(address, to, uint32(s.value))
+		f.mark(address, uint32(s.value))
 	}
 	f.release(v, address)
 }

@@ -9,6 +9,7 @@ import (
 
 // pay leaves the flags alone, unless the next step checks them.
 func (f *function) pay(price int32) {
+	must(price >= 0, "a price is too high")
 	if f.next().op == opCheckFuel {
 		must(len(f.stack) == 0 || f.stack[len(f.stack)-1].kind != inFlags, "a check of fuel would change an operand")
 		f.withNumber(wide, sub, regFuel.place(), price)
@@ -91,35 +92,54 @@ func (a *assembler) lookUpRCX() {
 	a.op(wide|opMoveIf+opcode(notEqual), regFuel, rax.place())
 }
 
-// mark follows a store to a place, and marks its address plus a constant.
-func (f *function) mark(address value, stored place, plus uint32) {
-	if address.kind == constant {
-		at := min(uint32(address.n)+plus, meter.MaxMemory)
-		f.storeNumber(1, regMeters.at(int32(at>>meter.BlockShift)), 1)
-		f.storeNumber(1, regMeters.at(atRegions.offset+int32(at>>RegionShift)), 1)
-		return
+// mark follows a store, and marks its address plus a constant.
+func (f *function) mark(address value, plus uint32) {
+	if address.kind != constant {
+		address = computed(wasm.I32, rax) // see access
 	}
-	must(plus == 0 || min(plus, meter.MaxMemory) == uint32(stored.offset), "a mark is not that of its store")
-	f.loadSum(rax, computed(wasm.I32, stored.index), plus)
+	f.loadSum(rax, address, plus)
 	f.call(routineMark)
 }
 
+// markRAX is the routine that marks the address in eax. It changes rax and rcx.
 func (a *assembler) markRAX() {
+	fresh := a.newLabel()
 	a.shiftBy(0, right, rax, meter.BlockShift)
-	a.storeNumber(1, regMeters.indexed(rax, 0), 1)
-	a.shiftBy(0, right, rax, RegionShift-meter.BlockShift)
-	a.storeNumber(1, regMeters.indexed(rax, atRegions.offset), 1)
+	a.withNumber(0, and, rax.place(), meter.MaxMemory/meter.BlockSize-1) // as it is already, since its store has not faulted
+	a.testMark(rax)
+	a.jumpIf(equal, fresh)
+	a.ret()
+	a.bind(fresh)
+	a.setMark(rax, rcx)
+	a.ret()
 }
 
-// markRange marks the blocks from one address to another, both included. It changes rax and rdx.
+func (a *assembler) testMark(block reg) {
+	const opCompareByte = 0x80
+	a.op(opCompareByte, reg(compare), regMeters.indexed(block, 0))
+	a.bytes(0)
+}
+
+// setMark is for a mark that is not set, so the list has room.
+func (a *assembler) setMark(block, scratch reg) {
+	a.storeNumber(1, regMeters.indexed(block, 0), 1)
+	a.op(opMove, scratch, atMarked)
+	a.op(opMoveTo, block, regMeters.indexed(scratch, atBlocks.offset).scaled(2))
+	a.withNumber(0, add, atMarked, 1)
+}
+
+// markRange marks the blocks from one address to another, both included. It changes rax, rdx and the second register.
 func (a *assembler) markRange(from, to reg) {
-	again := a.newLabel()
-	a.op(opMove, rdx, from.place())
-	a.withNumber(0, and, rdx.place(), -meter.BlockSize)
+	again, marked := a.newLabel(), a.newLabel()
+	a.op(opMove, rax, from.place())
+	a.shiftBy(0, right, rax, meter.BlockShift)
+	a.shiftBy(0, right, to, meter.BlockShift)
 	a.bind(again)
-	a.op(opMove, rax, rdx.place())
-	a.markRAX()
-	a.withNumber(0, add, rdx.place(), meter.BlockSize)
-	a.op(compare.opcode(), rdx, to.place())
+	a.testMark(rax)
+	a.jumpIf(notEqual, marked)
+	a.setMark(rax, rdx)
+	a.bind(marked)
+	a.withNumber(0, add, rax.place(), 1)
+	a.op(compare.opcode(), rax, to.place())
 	a.jumpIf(belowOrEqual, again)
 }

@@ -12,7 +12,7 @@ type value struct {
 	kind valueKind
 	typ  wasm.Type
 	reg  reg
-	// clean says that the register's upper half is zero. Only such a register may be an index into the guest's memory.
+	// clean says that the register's upper half is zero.
 	clean     bool
 	condition condition
 	slot      int32 // an offset in the frame

@@ -70,10 +70,11 @@ func (m *Memory) Close() { _ = unix.Munmap(m.reserved) } // fails only if it isn
 //	| guard | stack | control | meters |
 type Workspace struct {
 	*control
-	meters []byte
-	guest  *Guest
-	busy   atomic.Bool
-	_      [64]byte // keeps two off one line of the cache
+	meters     []byte
+	stackPages []byte // the control too
+	guest      *Guest
+	busy       atomic.Bool
+	_          [64]byte // keeps two off one line of the cache
 }
 
 const (
@@ -130,6 +131,7 @@ func findWorkspace() (*Workspace, error) {
 		return nil, fmt.Errorf("reserving a guest's stack: %w", err)
 	}
 	w := &Workspace{control: (*control)(unsafe.Pointer(&b[guardBytes+stackBytes-controlBytes])), meters: b[guardBytes+stackBytes:]}
+	w.stackPages = b[guardBytes:][:stackBytes]
 	w.seal = uint64(uintptr(unsafe.Pointer(w.control))) ^ sealMask
 	w.busy.Store(true)
 	workspaces.all = append(workspaces.all, w)
@@ -138,11 +140,17 @@ func findWorkspace() (*Workspace, error) {
 
 func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
 
+// FreeStack gives the system back the pages of a deep stack.
+func (w *Workspace) FreeStack() {
+	const kept = 1 << 20
+	_ = unix.Madvise(w.stackPages[:len(w.stackPages)-int(controlBytes)-kept], unix.MADV_DONTNEED) // it only saves memory
+}
+
 // Meters returns what the module takes to be its memory below meter.Base.
 func (w *Workspace) Meters() []byte { return w.meters }
 
-// Regions returns a byte for each, which is 1 if it is marked.
-func (w *Workspace) Regions() []byte { return w.regions[:] }
+// Marked lists the marks among those meters. Whoever sets or clears one must keep it up.
+func (w *Workspace) Marked() *Marked { return &w.marked }
 
 // Fuel is the global of that name.
 func (w *Workspace) Fuel() *int64 { return &w.fuel }
@@ -161,7 +169,7 @@ func (w *Workspace) Args() []uint64 { return w.args[:] }
 
 // Call runs one of the guest's functions. Its error is a Trap.
 func (w *Workspace) Call(function uint32) error {
-	w.size = uint64(w.guest.Memory.size)
+	w.noteSize()
 	if trap := Trap(-run(w.control, w, w.codeFrom+uintptr(w.guest.Layout.Starts[function]))); trap != returned {
 		return trap
 	}
@@ -176,13 +184,19 @@ func serve(w *Workspace, reason int32) {
 	}
 	pages := w.size / wasm.PageSize
 	w.guest.Host.Resize(int(pages+uint64(uint32(w.args[0]))) * wasm.PageSize)
-	w.size, w.args[0] = uint64(w.guest.Memory.size), pages+meter.BasePages
+	w.args[0] = pages + meter.BasePages
+	w.noteSize()
+}
+
+func (w *Workspace) noteSize() {
+	w.size = uint64(w.guest.Memory.size)
+	w.pages = w.size/wasm.PageSize + meter.BasePages
 }
 
 // Trace returns the innermost functions of a call that has trapped, or whose import has panicked.
 func (w *Workspace) Trace(most int) (functions []uint32) {
 	layout := w.guest.Layout
-	stack := unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(w.control), int(controlBytes)-stackBytes)), stackBytes-controlBytes)
+	stack := w.stackPages[:stackBytes-controlBytes]
 	for at := w.guestSP - address(stack); len(functions) < most && at < uintptr(len(stack)); {
 		pc := uintptr(le.Uint64(stack[at:])) - 1 - w.codeFrom
 		if pc < uintptr(layout.Starts[0]) || pc >= uintptr(layout.Starts[len(layout.Frames)]) {

@@ -8,8 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Supported reports whether this machine can run what Compile makes.
-func Supported() bool { return cpu.X86.HasSSE41 && cpu.X86.HasPOPCNT }
+// Supported reports whether this machine can run what Compile makes. Each instance reserves over 4 GiB of addresses, so those
+// must have no limit.
+func Supported() bool {
+	var addresses unix.Rlimit
+	return cpu.X86.HasSSE41 && cpu.X86.HasPOPCNT && unix.Getrlimit(unix.RLIMIT_AS, &addresses) == nil && addresses.Cur == unix.RLIM_INFINITY
+}
 
 // run calls a guest's function on the workspace's stack, and returns minus a Trap.
 func run(c *control, w *Workspace, function uintptr) int32
