@@ -30,11 +30,16 @@ import (
 const keptReplyBytes = 128
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
+	return admission.Pool{Size: size.Get(), Reserve: h.reserve(), Holders: h.living, Used: used, Tenants: h.tenants.living}
+}
+
+// reserve returns what each service may hold of a pool, whatever the others do.
+func (h *Host) reserve() int {
 	reserve := h.limits.ReserveBytes.Get()
 	if most := &h.limits.ReservedServices; most.Exceeded(h.living) {
-		reserve = max(budgets.SessionBytes, reserve*most.Get()/h.living)
+		return max(budgets.SessionBytes, reserve*most.Get()/h.living)
 	}
-	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used, Tenants: h.tenants.living}
+	return reserve
 }
 
 // partOf returns a pool as it is for this service.
@@ -43,8 +48,13 @@ func (s *service) partOf(pool admission.Pool) admission.Pool { return pool.For(s
 // waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.
 func (h *Host) waitingPool() admission.Pool { return h.withinDisks(h.waitingMemory()) }
 
-// waitingReserve returns how much may always wait for a service.
-func (h *Host) waitingReserve() int { return h.withinDisks(h.pool(&h.limits.WaitingBytes, 0)).Reserve }
+// waitingReserve returns how much may always wait for a service. It is asked for each message, and so builds no pool unless the disks are full.
+func (h *Host) waitingReserve() int {
+	if int(h.disk.usage().Room()) >= h.limits.WaitingBytes.Get() {
+		return h.reserve()
+	}
+	return h.withinDisks(h.pool(&h.limits.WaitingBytes, 0)).Reserve
+}
 
 func (h *Host) withinDisks(pool admission.Pool) admission.Pool {
 	if room := int(h.disk.usage().Room()); room < pool.Size {
