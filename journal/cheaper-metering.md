@@ -35,7 +35,7 @@ Moving such a pointer pays instead. `TestAStackPointerThatRoamsPaysForItsMisses`
 
 **The model of code** has its two tiers within one compilation: a function skips it while the run has used little fuel. The first 682 functions of a run were free already, at the same price for each.
 
-**Traps out of line** ([`native/compact.go`](../internal/sandbox/native/compact.go)). The wrong guess was that the models were most of the cost. Reading the machine code showed that wazero
+**Traps out of line** (`native/compact.go`, which went when [our own compiler](own-back-end.md) came). The wrong guess was that the models were most of the cost. Reading the machine code showed that wazero
 follows every test of bounds with 39 bytes that report the trap, and takes a branch over them. A cold branch is guessed not taken, so a cold handler mispredicted at each load and store.
 A fork of wazero would mend that at its source, and would have to be kept. Instead its output is decoded and laid out again, and no instruction but a jump is changed.
 Code that is not understood is used as it was, and so is all of arm64's.

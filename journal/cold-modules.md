@@ -2,6 +2,8 @@
 
 **The problem.** With 101 modules on each group, overloaded `throughput` kept 64 to 71% of its rate with one. The target is 80%.
 
+The layout, the shared imports and the footprints below went when [our own compiler](own-back-end.md) came, whose code is a fifth as large.
+
 ## Why
 
 `BenchmarkHandlers` had misled: its hundred modules share one file, and so one copy of the code in the caches. `BenchmarkThroughput/guest=wasm/modules=101` in `host` gives each its own.
@@ -35,11 +37,11 @@ So about half is the instance's memory, and half is code. The virtual machines h
 So 101 modules keep 76% of the rate with one, and **the 80% is still missed.** The runs are of commit 11cf9353, which has a switch for each change. In the run of 249,000 footprints were on too.
 Now only a group of 24 modules or more has footprints and turns by module.
 
-**Layout** ([`native/order.go`](../internal/sandbox/native/order.go), and `firstCase` in the rewriter). This had [shown no gain](own-back-end.md) in the misleading benchmark. It leaves 624 lines, and 138 taken branches. It was not timed alone.
+**Layout** (`native/order.go`, and `firstCase` in the rewriter). This had [shown no gain](own-back-end.md) in the misleading benchmark. It leaves 624 lines, and 138 taken branches. It was not timed alone.
 
 **Shared imports.** Each module has a runtime of its own, and so had its own copy of the code that leads out to the host. All now use one. The fuel is reached by one pointer, where wazero's setter took 1.5% of the host's benchmark.
 
-**Footprints** ([`footprint.go`](../internal/sandbox/footprint.go)). The marks say what a run wrote, and the model of misses what it read. The test that begins each function can now also say that it ran.
+**Footprints** (`footprint.go`). The marks say what a run wrote, and the model of misses what it read. The test that begins each function can now also say that it ran.
 In the host's benchmark, with the variants taking turns in one process:
 
 | asked for ahead | time, as a share of that with nothing |

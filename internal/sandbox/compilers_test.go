@@ -2,8 +2,11 @@ package sandbox
 
 import (
 	"fmt"
+	"io"
 	"runtime"
+	"runtime/pprof"
 	"slices"
+	"sync"
 	"testing"
 
 	"meridian/internal/sandbox/meter"
@@ -119,13 +122,48 @@ func TestAHostsFaultsAreStillGosOwn(t *testing.T) {
 	}
 }
 
+// Signals for preemption and for the profiler arrive while a guest has Go's registers and a stack of its own.
+func TestGuestsRunAndFaultSideBySideWhileGoSignalsTheirThreads(t *testing.T) {
+	if pprof.StartCPUProfile(io.Discard) == nil { // or it runs already
+		defer pprof.StopCPUProfile()
+	}
+	get := Code{}.I32(0).I32(8).I32(0).I32(8).Op(Call, funcGet).Op(Drop)
+	code, done := guest(slices.Concat(slices.Repeat(get, 20), growBy(1), storeAt(PageSize, 0), storeAt(2*PageSize, 0))), make(chan struct{})
+	want := runCall(load(t, code), "m", "")
+	var guests, collector sync.WaitGroup
+	for range 8 {
+		p := load(t, code)
+		guests.Go(func() {
+			for range 5000 {
+				if got := runCall(p, "m", ""); got != want || got.err != errBadAddress.Error() {
+					t.Errorf("got %+v, and at first %+v", got, want)
+					return
+				}
+			}
+		})
+	}
+	collector.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+				runtime.GC()
+			}
+		}
+	})
+	guests.Wait()
+	close(done)
+	collector.Wait()
+}
+
 // Setting them to zero takes time, even if nothing reads them.
 func TestManyLocalsCostFuel(t *testing.T) {
 	const locals = 4000
 	few, many := runCall(load(t, guest(nil)), "m", ""), runCall(load(t, guest(nil, func(m *Module) {
 		m.Funcs[0].Locals = slices.Repeat([]Type{I32}, locals)
 	})), "m", "")
-	if many.err != "" || many.used-few.used < locals-100 {
+	if many.err != "" || many.used-few.used < locals/5 {
 		t.Errorf("few gave %+v, and many %+v", few, many)
 	}
 }

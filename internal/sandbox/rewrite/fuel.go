@@ -9,8 +9,8 @@ import (
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
 
-// freeLocals is how many locals a call sets to zero for nothing. Each further one has a surcharge of 1.
-const freeLocals = 64
+// A call sets freeLocals to zero for nothing. The further ones have a surcharge.
+const freeLocals, localsPerPrice = 64, 4
 
 // price is the fuel for one instruction. None may rise from one release to the next, or a call that fitted its fuel would fail.
 func price(in wasm.Instruction) uint32 {
