@@ -16,7 +16,7 @@ Medians differ by a fifth between repeats, so the best is the steadier figure.
 | before | 1.98; 2.54 | 3.56; 5.06 | 8.4 | |
 | the SDK finds a handler by one word of its name, and rare messages leave its entry | 1.78; 2.16 | 3.45; 4.46 | 8.4 | **kept** |
 | and Go's functions have a direct form | 1.64; 1.97 | 3.09; 4.61 | 14.4 | commit 9669118a |
-| a compiler of our own, with the SDK as it was | 0.89; 1.30 | 2.27; 3.07 | 2.0 | commit 568e6a21 |
+| a compiler of our own, with the SDK as it was | 0.89; 1.30 | 2.27; 3.07 | 2.0 | commit 568e6a21; **kept** at the second try |
 
 **Scans** (kept). The SDK allocated twice for each key. Small entries now share an allocation, and the bound is reused. A scan of 100 values of 128 bytes
 took 89 to 94 µs in the sandbox, and takes 30 to 33.
@@ -55,11 +55,35 @@ Three runs with 101 modules were ended by a time limit.
 | 101 modules: µs | 348 | 226; 234 |
 | calls/s | 53,000 | 72,000; 73,000 |
 
-**It was not kept.** It gains about a tenth of a call. For that we would own 3,000 lines that compile hostile code, in which one wrong belief that a register's upper half is zero lets a guest out,
-and which nobody but their author has read. wazero would stay, to validate and for other systems, so two compilers would have to agree for ever, and each meter would be written twice.
+**It was taken out at first.** It gained about a tenth of a call. For that we would own 3,000 lines that compile hostile code, in which one wrong belief that a register's upper half is zero lets a guest out,
+and which nobody but their author had read. wazero would stay, to validate and for other systems, so two compilers would have to agree for ever, and each meter would be written twice.
 
-If it is taken up again, have it reviewed and fuzzed first. The routines for marks and look-ups are 40% of what is left of the guest's time, and in the benchmark the host's side now costs as much as the guest.
-Putting those routines inline made no difference.
+## Why it is back
+
+Since then [every replica runs every call](pacing-entries.md), and the host's path has become shorter. On a full core, entries' fixed costs are a twentieth of a follower's time, and no line of the host has more than 1.4%.
+Guest code, with entering and resetting it, was half. Nothing else on the list could give a third more calls.
+
+| The objection | What answers it |
+|---|---|
+| One wrong belief lets a guest out. | Confinement rests on no belief. The instruction before each access cuts its address to 32 bits. `x64/verify.go` decodes the finished code of every module, and refuses it unless that holds, the reserved registers and return addresses can't change, and each jump and call has a proper target. |
+| 3,000 lines must be right. | For confinement, only the verifier and its decoder (360 lines), the fixed routines (500) and the entry and fault handler (400). A mistake elsewhere gives a wrong result or a refused module. |
+| Two compilers must agree. | They still must. The rewriter's tests, the specification's scripts and real programs run on both, and compare results, traps and fuel. Replicas that disagree are caught by their hashes. |
+| There is no way back. | `MERIDIAN_COMPILER=wazero` on any node, which may share a group with the others. |
+
+One group of 3, with one core for each replica, at 65,000 calls/s on a busy Xeon. These are thousandths of a follower's core by `perf`, one run each.
+
+| | all | guest | entering, imports | reset and prefetch | µs a call | p50, ms |
+|---|---|---|---|---|---|---|
+| wazero, with footprints | 832 | 252 | 135 | 44 | 42 | 23 |
+| the compiler as it was taken out | 677 | 110 | 105 | 32 | 35 | 10 |
+| the address cut each time, and a list of marked blocks in place of a scan | 626 | 102 | 97 | 12 | 32 | 10 |
+
+The guess was that cutting each address would cost something. It can't be seen. The test module's compiled file fell from 10.3 to 4.1 MB.
+
+**What it costs.** Each instance reserves 4 GiB of addresses, so a process with a limit on those falls back to wazero. Growing a memory is a system call.
+Where wazero serves, as on arm64, it has lost the [footprints and the reordering](cold-modules.md), which would have been a third set of machine-code tools to keep.
+
+The routines for marks and look-ups are a third of what is left of the guest's time. Putting them inline made no difference.
 
 **Sharing code between modules** was not tried. The benchmark's modules differ by one function that nothing calls, so sharing equal code would make them one.
 Real Go modules have the same runtime, but with other addresses in its constants.
