@@ -66,7 +66,7 @@ Guest code, with entering and resetting it, was half. Nothing else on the list c
 | The objection | What answers it |
 |---|---|
 | One wrong belief lets a guest out. | Confinement rests on no belief. The instruction before each access cuts its address to 32 bits. `x64/verify.go` decodes the finished code of every module, and refuses it unless that holds, the reserved registers and return addresses can't change, and each jump and call has a proper target. |
-| 3,000 lines must be right. | For confinement, only the verifier and its decoder (360 lines), the fixed routines (500) and the entry and fault handler (400). A mistake elsewhere gives a wrong result or a refused module. |
+| 3,000 lines must be right. | For confinement, only the verifier and its decoder (360 lines), the fixed routines (500) and the entry and fault handler (400). A mistake elsewhere gives a wrong result or a refused module. Those parts were reviewed by a model that wrote none of it. |
 | Two compilers must agree. | They still must. The rewriter's tests, the specification's scripts and real programs run on both, and compare results, traps and fuel. Replicas that disagree are caught by their hashes. |
 | There is no way back. | `MERIDIAN_COMPILER=wazero` on any node, which may share a group with the others. |
 
