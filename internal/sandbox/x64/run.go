@@ -177,6 +177,8 @@ func (w *Workspace) Call(function uint32) error {
 }
 
 // serve is called by run.
+//
+//lint:ignore U1000 that is in assembly
 func serve(w *Workspace, reason int32) {
 	if reason != growReason {
 		w.guest.Host.Import(int(reason), w.args[:])

@@ -22,6 +22,8 @@ func run(c *control, w *Workspace, function uintptr) int32
 func faultHandler() uintptr
 
 // nextHandler is given all faults that are not a guest's. It is Go's own.
+//
+//lint:ignore U1000 the handler reads it, in assembly
 var nextHandler uintptr
 
 // catchFaults puts a handler of SIGSEGV before Go's, which can't go on after a fault in code that it doesn't know.
