@@ -131,6 +131,7 @@ func (r *Replica) storeOptions() store.Options {
 		IngestBytes: min(128*r.cfg.PageBytes, maxIngestBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 		HistoryBytes: r.cfg.HistoryBytes, Lockstep: r.cfg.Lockstep, Beside: func(a, b func()) { world.Beside(r.world, a, b) },
 		Overlap: func(n int, wait func(int)) { world.Overlap(r.world, n, wait) }, GiveTurn: func() { world.GiveTurn(r.world) },
+		Hurry: func() { world.Hurry(r.world) },
 	}
 }
 

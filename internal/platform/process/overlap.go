@@ -11,6 +11,7 @@ func (*World) Overlap(n int, wait func(i int)) {
 	all.SetLimit(waitsAtOnce)
 	for i := range n {
 		all.Go(func() error {
+			GiveTurn() // sending a file on its way takes the kernel's time
 			wait(i)
 			return nil
 		})

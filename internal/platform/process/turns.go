@@ -12,7 +12,7 @@ import (
 // Go has no priorities: it lets a goroutine keep its processor for 10 ms, and takes those that are ready in turn. On one or two
 // cores a copy, a checkpoint and a compaction would each take as much time as all calls together. So they stand in one line, work in
 // short stints, and begin one only while no entry is being applied. If that starves them, they all together get a ninth of the
-// time, so that they end, or a third while one of them must keep up. See journal/background-turns.md and journal/one-budget.md.
+// time, so that they end, or a third while somebody waits for one of them. See journal/background-turns.md and journal/tracing-an-order.md.
 const (
 	// With more cores than this, a call finds a free one.
 	fewCores = 2
@@ -20,12 +20,13 @@ const (
 	idleStint = 250 * time.Microsecond
 	// longStint is for starved work. It is also for a second core, which takes in frames meanwhile, and where a pause costs two changes of thread.
 	longStint = time.Millisecond
-	// patience is how much rest may gather, beyond what the stints have made up for, before work is starved. It outlasts most entries.
-	patience        = 32 * time.Millisecond
+	// patience is how much rest may gather, beyond what the stints have made up for, before work is starved. It outlasts the backlog
+	// of a burst or a collection, which would otherwise drain slowly just when calls wait longest.
+	patience        = 100 * time.Millisecond
 	hurriedPatience = 2 * time.Millisecond
 	// A stint makes up for a rest that is so many times as long.
 	restPerStint        = 8
-	pressedRestPerStint = 2
+	hurriedRestPerStint = 2
 	// hurryTime outlasts the pause between two pages of a copy.
 	hurryTime = 200 * time.Millisecond
 )
@@ -37,7 +38,7 @@ type turns struct {
 	helpers     *semaphore.Weighted // of Beside, which get a quarter of the cores
 	stintEndsAt atomic.Int64
 	hurriedTo   atomic.Int64
-	sharers     atomic.Int32 // that are in ShareTurn
+	hurried     chan struct{} // wakes the first of those that wait
 
 	line   chan struct{} // held by the first of those that wait
 	rested time.Duration // belongs to that one: see patience
@@ -50,7 +51,10 @@ type turns struct {
 }
 
 func newTurns(cores int) *turns {
-	return &turns{born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4), line: make(chan struct{}, 1)}
+	return &turns{
+		born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4),
+		line: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
+	}
 }
 
 var theTurns = sync.OnceValue(func() *turns { return newTurns(runtime.GOMAXPROCS(0)) })
@@ -65,15 +69,6 @@ func GiveTurn() {
 // GiveTurn serves world.GiveTurn.
 func (*World) GiveTurn() { GiveTurn() }
 
-// ShareTurn is GiveTurn for work that has a pace of its own, and must keep it even on a full core.
-func ShareTurn() {
-	if t := theTurns(); t.stintIsOver() {
-		t.sharers.Add(1)
-		defer t.sharers.Add(-1)
-		t.await(yield())
-	}
-}
-
 // Hurry says that for the next moment callers are waiting for background work, which then has a third of the time at once.
 func Hurry() { theTurns().hurry() }
 
@@ -85,7 +80,14 @@ func (*World) SpareClock() time.Duration { return theTurns().spareClock() }
 
 func (t *turns) now() time.Duration { return time.Since(t.born) }
 
-func (t *turns) hurry() { t.hurriedTo.Store(int64(t.now() + hurryTime)) }
+func (t *turns) hurry() {
+	if now := t.now(); t.hurriedTo.Swap(int64(now+hurryTime)) <= int64(now) {
+		select {
+		case t.hurried <- struct{}{}:
+		default:
+		}
+	}
+}
 
 func (t *turns) stintIsOver() bool { return t.few && int64(t.now()) >= t.stintEndsAt.Load() }
 
@@ -97,7 +99,8 @@ func (t *turns) await(yield func()) {
 		yield() // frames are taken in, and the last entry's results leave
 		now, idle := t.now(), t.nextIdle()
 		limit, ratio := t.terms(now)
-		t.rested, since = min(t.rested+now-since, 2*limit+ratio*longStint), now
+		since = min(max(since, time.Duration(t.stintEndsAt.Load())), now) // another's stint is no rest
+		t.rested, since = min(t.rested+now-since, limit+ratio*longStint), now
 		if idle == nil || t.rested >= limit {
 			stint := longStint
 			if idle == nil && !t.two {
@@ -110,6 +113,7 @@ func (t *turns) await(yield func()) {
 		timer := time.NewTimer(limit - t.rested)
 		select {
 		case <-idle:
+		case <-t.hurried:
 		case <-timer.C:
 		}
 		timer.Stop()
@@ -118,11 +122,8 @@ func (t *turns) await(yield func()) {
 
 // terms returns the patience of those in line, and their rest for each stint.
 func (t *turns) terms(now time.Duration) (limit, ratio time.Duration) {
-	switch {
-	case int64(now) < t.hurriedTo.Load():
-		return hurriedPatience, pressedRestPerStint
-	case t.sharers.Load() > 0:
-		return patience, pressedRestPerStint
+	if int64(now) < t.hurriedTo.Load() {
+		return hurriedPatience, hurriedRestPerStint
 	}
 	return patience, restPerStint
 }

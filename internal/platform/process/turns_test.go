@@ -13,9 +13,11 @@ func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 		rest := func(name string, wantRest, wantStint time.Duration) {
 			began := turns.now()
 			turns.await(func() {})
-			if rest, stint := turns.now()-began, time.Duration(turns.stintEndsAt.Load())-turns.now(); rest != wantRest || stint != wantStint {
+			rest, stint := turns.now()-began, time.Duration(turns.stintEndsAt.Load())-turns.now()
+			if rest != wantRest || stint != wantStint {
 				t.Errorf("%s: it rested for %v and may work for %v, want %v and %v", name, rest, stint, wantRest, wantStint)
 			}
+			time.Sleep(stint)
 		}
 		rest("on an idle core", 0, idleStint)
 		turns.compute(1)
@@ -24,13 +26,15 @@ func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 		turns.compute(1)
 		rest("on a full core", patience, longStint)
 		rest("starved", restPerStint*longStint, longStint)
-		if spare := turns.spareClock(); spare != 0 {
-			t.Errorf("entries have had all of the time, and the spare clock shows %v", spare)
+		time.AfterFunc(time.Millisecond, turns.hurry)
+		rest("hurried while it waits", time.Millisecond, longStint)
+		if spare := turns.spareClock(); spare != 2*idleStint {
+			t.Errorf("entries have had all of the time but two stints, and the spare clock shows %v", spare)
 		}
 	})
 }
 
-// Once each had a third to itself, so three of them overloaded a group that was half idle.
+// Once each had a third to itself, so three of them overloaded a group that was half idle. Later each took the others' stints for rest.
 func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 	for _, c := range []struct {
 		name    string
@@ -39,9 +43,8 @@ func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 		rest    time.Duration // for each stint
 	}{
 		{"usually", 1, func(*turns) {}, restPerStint},
-		{"beside a compaction", 1, func(t *turns) { t.sharers.Store(1) }, pressedRestPerStint},
-		{"in a hurry", 1, (*turns).hurry, pressedRestPerStint},
-		{"in a hurry on two cores", 2, (*turns).hurry, pressedRestPerStint},
+		{"in a hurry", 1, (*turns).hurry, hurriedRestPerStint},
+		{"in a hurry on two cores", 2, (*turns).hurry, hurriedRestPerStint},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const workers, stints = 4, 200
@@ -53,12 +56,13 @@ func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 					for range stints {
 						c.prepare(turns)
 						turns.await(func() {})
+						time.Sleep(longStint)
 					}
 				})
 			}
 			all.Wait()
-			if want := workers * stints * c.rest * longStint; turns.now() < want || turns.now() > want+patience {
-				t.Errorf("%s: they rested for %v in all, want %v", c.name, turns.now(), want)
+			if want := workers * stints * (c.rest + 1) * longStint; turns.now() < want-longStint*c.rest || turns.now() > want+patience {
+				t.Errorf("%s: they took %v in all, want %v", c.name, turns.now(), want)
 			}
 		})
 	}

@@ -30,6 +30,7 @@ type conn struct {
 	decoder  decoder
 	closed   atomic.Bool
 	sent     *atomic.Uint64 // the transport's count of frames
+	giveTurn func()         // or nil
 
 	// What has happened since the last sweep.
 	heard   atomic.Bool // bytes have come
@@ -80,10 +81,17 @@ func (c *conn) encrypt(p packet) error {
 				if _, err := c.socket.flush(true); err != nil {
 					return err
 				}
+				c.pause()
 			}
 		}
 	}
 	return nil
+}
+
+func (c *conn) pause() {
+	if c.giveTurn != nil {
+		c.giveTurn()
+	}
 }
 
 // put encrypts a packet, and keeps the connection's accounts.
@@ -154,6 +162,8 @@ func (c *conn) read(deliver func(packet) error) (err error) {
 			c.socket.in, full = buffer[:n], n == readBytes
 			if failure := c.decrypt(deliver); failure != nil {
 				err = failure
+			} else if full {
+				c.pause()
 			}
 		}
 		c.socket.in = nil

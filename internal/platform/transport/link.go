@@ -119,7 +119,9 @@ func (l *link) attach(c *conn) bool {
 	l.conn, l.backoff, l.nextDial = c, 0, time.Time{}
 	l.foreign = c.protocol == upgradeProtocol
 	c.attached, c.writing = time.Now(), true
-	c.decoder.bulk = l.channel == grid.Bulk
+	if c.decoder.bulk = l.channel == grid.Bulk; c.decoder.bulk {
+		c.giveTurn = t.config.GiveTurn
+	}
 	c.begin()
 	welcome := c.membersPacket(kindMembers, t.config.Directory.Replacements(t.self.Group)...)
 	l.queue = append([]packet{welcome}, l.queue...)

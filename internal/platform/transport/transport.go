@@ -80,7 +80,9 @@ type Config struct {
 	Node world.Node
 	// Foreign, if set, is told of each new connection to a peer with other formats. It must not block either.
 	Foreign func(peer grid.NodeID)
-	Log     *slog.Logger
+	// GiveTurn, if set, is called between the pieces of a long frame on the channel grid.Bulk, to let calls go first.
+	GiveTurn func()
+	Log      *slog.Logger
 
 	sweepInterval time.Duration // tests shorten it
 	stretch       int           // and multiply the times that a dial is given, so that a busy machine fails none

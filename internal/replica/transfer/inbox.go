@@ -3,7 +3,9 @@ package transfer
 import (
 	"sync"
 
+	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/budget"
 )
 
 // An inbox holds the fetches that wait for a server's lane. Each says all that its reader needs, so only a reader's newest is kept.
@@ -23,6 +25,9 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	f, err := decodeFetch(content)
 	if err != nil {
 		return
+	}
+	if f.class == budget.Relief || f.move == 0 { // here, since the lane may be waiting for its turn
+		world.Hurry(s.World)
 	}
 	b, key := &s.inbox, inboxKey{reader{from, f.move}, f.pages == 0}
 	b.mu.Lock()

@@ -97,9 +97,6 @@ func (s *Server) stocked() Shelf {
 }
 
 func (s *Server) answer(from grid.NodeID, f fetch) {
-	if f.class == budget.Relief || f.move == 0 {
-		world.Hurry(s.World)
-	}
 	switch {
 	case f.move != 0:
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/platform/process"
 	"meridian/internal/storage/durable"
 )
 
@@ -124,7 +125,11 @@ type manifest struct {
 	path string
 }
 
+// Sync lets calls go first, since Pebble works for a millisecond on each change, and its callers make dozens in a row. It holds no
+// lock here that a reader needs.
 func (m manifest) Sync() error {
+	process.GiveTurn()
+	defer process.GiveTurn()
 	if err := m.File.Sync(); err != nil {
 		return err
 	}

@@ -127,7 +127,16 @@ func (d *disk) Remove(name string) error {
 	return d.FS.Remove(name)
 }
 
+// Link is how Pebble ingests each table.
+func (d *disk) Link(from, to string) error {
+	process.GiveTurn()
+	return d.FS.Link(from, to)
+}
+
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == store.CategoryCheckpoint || category == store.CategoryIngest {
+		process.GiveTurn() // a checkpoint or a landing may make hundreds of files
+	}
 	f, err := d.FS.Create(name, category)
 	if err != nil || !isTable(name) {
 		return f, err
@@ -163,11 +172,7 @@ func (t *table) Write(p []byte) (n int, _ error) {
 		time.Sleep(t.disk.pace(t.category, t.unpaced, now) - now.Sub(t.pacedAt))
 		t.pacedAt, t.unpaced = time.Now(), 0
 	}
-	if t.category == store.CategoryCompaction { // nothing slows the writers if it falls behind
-		process.ShareTurn()
-	} else {
-		process.GiveTurn()
-	}
+	process.GiveTurn()
 	t.unpaced += len(p)
 	// Only whole buffers go to the file. A half-filled page might be written back twice, and on btrfs the second time needs
 	// space that was never allocated.
@@ -225,6 +230,7 @@ func (t *trickle) Write(p []byte) (n int, err error) {
 	if err := t.awaitRoom(); err != nil {
 		return n, err
 	}
+	process.GiveTurn()
 	from := t.started
 	t.started = t.written
 	return n, startWriteBack(t.file, from, t.written)

@@ -38,6 +38,7 @@ type Checkpoint struct {
 
 	items []sortItem // scratch
 	key   []byte
+	turns turns
 }
 
 // A frozenPart is what one part of the cache has for a checkpoint.
@@ -52,7 +53,7 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, tracked: s.tracked}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, tracked: s.tracked, turns: s.newTurns()}
 	for _, in := range s.parts {
 		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
@@ -247,10 +248,11 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 		return
 	}
 	in := &c.parts[i]
-	c.items = in.sortSpace(sp, c.items[:0])
+	c.items = in.sortSpace(sp, c.items[:0], &c.turns)
 	dropped := c.rangeDrops[sp]
 	for i, item := range c.items {
 		r := in.memory.at(item.address)
+		c.turns.count()
 		in.prefetchAhead(c.items, i, r.needed())
 		if anyHas(dropped, r.key()) { // the deletion of a range spares the keys of its own table
 			continue
@@ -264,7 +266,7 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 }
 
 // sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
-func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
+func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem, turns *turns) []sortItem {
 	g := c.changes
 	for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
 		if a := g.changes[i].address; a != 0 {
@@ -273,6 +275,7 @@ func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
 	}
 	var shared []byte
 	for i, item := range items {
+		turns.count()
 		c.prefetchAhead(items, i, recordHeader+recordAlignment)
 		if key := c.memory.at(item.address).key(); i == 0 {
 			shared = key
@@ -281,13 +284,14 @@ func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
 		}
 	}
 	for i := range items {
+		turns.count()
 		c.prefetchAhead(items, i, recordHeader+recordAlignment)
 		var word [8]byte
 		copy(word[:], c.memory.at(items[i].address).key()[len(shared):])
 		items[i].abbreviation = be.Uint64(word[:])
 	}
 	slices.SortFunc(items, func(a, b sortItem) int {
-		if a.abbreviation != b.abbreviation {
+		if turns.count(); a.abbreviation != b.abbreviation {
 			return cmp.Compare(a.abbreviation, b.abbreviation)
 		}
 		return bytes.Compare(c.memory.at(a.address).key(), c.memory.at(b.address).key())

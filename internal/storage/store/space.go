@@ -23,7 +23,7 @@ func (s *Store) useSpace(o Options) {
 	}
 	if s.fs = o.Space.FS(s.rankOf); !o.UnrankedCompactions {
 		s.pebbleFS, s.compactions.space = s.fs, o.Space
-		s.compactions.maxPile = int64(cmp.Or(o.MaxPile, maxPile))
+		s.compactions.maxPile, s.compactions.hurry = int64(cmp.Or(o.MaxPile, maxPile)), o.Hurry
 	}
 }
 
@@ -122,10 +122,14 @@ const maxPile = 4096
 // pilingShare is the part of that from which on more is done to get them merged: see compactionGate.rank and refuse.
 const pilingShare = 32
 
+// behindSublevels is twice the depth at which a compaction begins. Nothing slows the writers, so from there on compactions must hurry.
+const behindSublevels = 16
+
 // countPile tells the gate how many tables have yet to be compacted for the first time.
 func (s *Store) countPile() *pebble.Metrics {
 	m := s.db.Metrics()
 	s.compactions.pile.Store(m.Levels[0].TablesCount)
+	s.compactions.behind.Store(m.Levels[0].Sublevels >= behindSublevels)
 	return m
 }
 
@@ -193,6 +197,8 @@ type compactionGate struct {
 	space   *diskspace.Space // nil if compactions have no rank
 	images  atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
 	pile    atomic.Int64     // see Store.countPile
+	behind  atomic.Bool      // likewise
+	hurry   func()           // see Options.Hurry
 	closing atomic.Bool      // Pebble would wait for a compaction to end, and in a rollout calls wait for that
 	moving  atomic.Bool      // see Store.SetMoving
 	overdue atomic.Bool      // see Store.reviewPostponement
@@ -347,6 +353,9 @@ type compactionFile struct {
 func (f compactionFile) Write(p []byte) (int, error) {
 	if f.gate.closing.Load() {
 		return 0, pebble.ErrCancelledCompaction
+	}
+	if f.gate.hurry != nil && f.gate.behind.Load() {
+		f.gate.hurry()
 	}
 	n, err := f.File.Write(p)
 	return n, f.gate.wrote(len(p), err)

@@ -84,6 +84,8 @@ type Options struct {
 	Overlap func(n int, wait func(i int))
 	// GiveTurn, if set, lets calls go first. Background work calls it now and then, with no lock that the machine lane needs.
 	GiveTurn func()
+	// Hurry, if set, is called by a compaction that has fallen behind, and must get on even if calls leave no time.
+	Hurry func()
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.

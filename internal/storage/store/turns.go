@@ -1,7 +1,7 @@
 package store
 
 // A file system lets calls go first at each bulk read or write. But a page of tiny pairs is milliseconds of work between two of those.
-const keysPerTurn = 256
+const keysPerTurn = 64
 
 // turns counts the keys of one loop.
 type turns struct {
