@@ -22,7 +22,7 @@ const (
 	gatewayHeapSlack = 256 << 20
 	// wantedCycle is the time between collections that the slack is set for. On two cores one delays a leader by 10 to 20 ms,
 	// and a call that fans out waits for the slowest of many leaders.
-	wantedCycle = 2 * time.Second
+	wantedCycle = 4 * time.Second
 	// rateWindow is the least time over which allocation is averaged. Compiling a module is not a load.
 	rateWindow = 2 * time.Second
 	// A node is idle if it has allocated less than idleRate a second for idleWindow. Go collects at least every two minutes.

@@ -66,9 +66,10 @@ func (l *leader) onOutput(index uint64, out *machine.Output) {
 	if out == nil {
 		return
 	}
+	own := l.age(out)
 	l.whenVerified(index, func() {
 		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Verified, Entry: index})
-		l.timeEntry(index, out)
+		l.timeEntry(index, out, own)
 		for _, f := range out.Frames { // first, since there are far fewer gateways than groups
 			if f.Gateway != grid.AnyGateway || l.mayOffer(index) {
 				l.tellClients(len(f.Data), func() { l.r.sendToGateway(f.Gateway, f.Data) })

@@ -51,13 +51,18 @@ func grantIn(o *control.Observations) budget.Grant {
 	return budget.Grant{Share: shareOf(o.GetSharePercent()), Overloaded: o.GetOverloaded()}
 }
 
-// timeEntry is called when an entry's results may leave.
-func (l *leader) timeEntry(index uint64, out *machine.Output) {
+// age returns the time since an entry was proposed.
+func (l *leader) age(out *machine.Output) time.Duration {
+	return max(0, l.observations.steady.now().Sub(out.Now))
+}
+
+// timeEntry is called when an entry's results may leave, with its age when they were ready.
+func (l *leader) timeEntry(index uint64, out *machine.Output, own time.Duration) {
 	if index <= l.first+1 { // the election's entry has the stamp of the one before it, which may be of any age
 		return
 	}
 	l.sharer.governor.Add(l.r.world.Elapsed(), budget.Entry{
-		Wait: max(0, l.observations.steady.now().Sub(out.Now)), Steps: int64(l.proposer.allowance.last.turns.Steps), Backlogged: out.Wake <= out.Now,
+		Wait: l.age(out), Own: own, Steps: int64(l.proposer.allowance.last.turns.Steps), Backlogged: out.Wake <= out.Now,
 		Turns: l.proposer.allowance.last.turns.Took,
 	})
 }

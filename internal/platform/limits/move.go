@@ -125,7 +125,7 @@ type Budget struct {
 	// Interval is the time over which idle time and entries' waits are measured, and between two changes of a share.
 	Interval Duration `default:"100ms" draw:"1ms.."`
 	// UnnoticedWait is how much longer than usual entries may always take before the share falls.
-	UnnoticedWait Duration `default:"2ms" draw:"1us.."`
+	UnnoticedWait Duration `default:"500us" draw:"1us.."`
 	// LeastMiBTime is charged for each MiB that is fetched, for its time on the link and in the kernel, which no lane sees.
 	LeastMiBTime Duration `default:"250us" draw:"1us..20ms"`
 }

@@ -36,6 +36,7 @@ type Registry struct {
 	// MaxActiveMoves is how many moves may be under way or queued.
 	MaxActiveMoves Count `default:"50000" draw:"1.."`
 	// ReviewedPerMs is how many of those make the pause between two waves of beginnings a millisecond longer, up to Move.WaveInterval.
+	// An order of more also keeps all but its tiny services out of the logs of busy groups.
 	ReviewedPerMs Count `default:"32" draw:"1.."`
 	// SweptMoves is of how many queued moves one review asks whether their time is up.
 	SweptMoves Count `default:"512" draw:"1.."`

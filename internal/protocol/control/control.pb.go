@@ -2279,7 +2279,7 @@ type Begin struct {
 	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`      // see Pace
-	Throttled     bool                   `protobuf:"varint,72,opt,name=throttled,proto3" json:"throttled,omitempty"` // the order names a rate
+	Throttled     bool                   `protobuf:"varint,72,opt,name=throttled,proto3" json:"throttled,omitempty"` // the order names a rate, or one of the groups is busy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

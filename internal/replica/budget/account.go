@@ -5,7 +5,7 @@
 //   - Each replica has an Account, to which its work outside the log is charged. Its share is the time that entries leave
 //     its cores idle, less a margin, and no more than the group's.
 //   - The leader's Governor sets the group's share, by the idle time of a majority and by how long entries take. That also shows
-//     a full disk or link. The share rides in the entries, and tells the registry how many moves to run, which paces their work in the log.
+//     a full disk or link. The share rides in the entries. It also tells the registry how many moves to run, which paces their work in the log.
 //
 // Each kind of work has a floor, so that it ends. On one or two cores, process/turns.go also keeps it from holding up an entry.
 // Rates in bytes were rejected: they take what they take, whatever a group has left. See journal/one-budget.md.

@@ -124,7 +124,7 @@ func TestTheShareSettlesWhereCallsBeginToWait(t *testing.T) {
 }
 
 func TestALongCopyDoesNotGetUsedToItsOwnDelays(t *testing.T) {
-	got := copyFor(10*time.Minute, 1, func(share float64) time.Duration { return ms + time.Duration(share*float64(10*ms)) })
+	got := copyFor(10*time.Minute, 1, func(share float64) time.Duration { return ms + time.Duration(share*float64(5*ms/2)) })
 	if got < 0.14 || got > 0.22 {
 		t.Errorf("calls notice a share above 0.2, and it was %.3f", got)
 	}

@@ -1,27 +1,34 @@
 package budget
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/platform/limits"
 )
 
-// A Governor sets a group's share. It belongs to a leader, and has no clock.
+// A Governor sets a group's share, and the pace of its moves' work in the log. It belongs to a leader, and has no clock.
 //
-// Idle CPUs don't show a full disk or link, but entries then take longer than usual, and the share falls. What is usual is learnt
-// only while the work can't be the cause: when there is none, or it is at its floor. So a long copy doesn't get used to its own
-// delays, and a change of load holds it down only for a moment.
+// The two delay calls in different ways, so each has a signal of its own, and neither gives way for the other's harm:
+//
+//   - Work outside the log has the CPUs only while they are idle, but can fill a disk or a link. Then most entries wait longer for
+//     their majority after the leader has run them, and the share falls. A few long waits, or slow handlers, are not that.
+//   - Work in the log lengthens the entries themselves. Its pace follows the time that calls leave: see ForMoves.
+//
+// What is usual is learnt only while the work can't be the cause: when there is none, or it is at its floor. So a long copy doesn't
+// get used to its own delays. If the waits stay long at the floor, giving way has helped nobody, and the work starts afresh.
 type Governor struct {
-	limits     *limits.Budget
-	grant      Grant
-	backlogged bool // in the last interval, every entry left calls waiting
-	wary       bool // calls have been delayed since the work began
+	limits *limits.Budget
+	grant  Grant
+	wary   bool    // giving way has helped since the work began
+	calm   float64 // rises while whole entries take no longer than usual, and otherwise falls
+	steady float64 // likewise, while the group has no backlog
 
 	// Of the present interval:
 	beganAt time.Duration
-	waited  time.Duration
-	entries int
-	cleared bool // one of those has left no call waiting
+	waited  time.Duration   // by all its entries
+	beyond  []time.Duration // by each, beyond the leader's own run
+	cleared bool            // one of them has left no call waiting
 
 	turns, turnsBefore time.Duration // see Entry; and when the interval began
 	handling           float64       // the share of the time that those have lately taken
@@ -30,26 +37,54 @@ type Governor struct {
 	calledAt time.Duration // when those last changed
 	keptUpAt time.Duration // when it last had no backlog, or moves were running
 
-	usual, spread time.Duration // of the intervals' mean waits
-	learnt        int           // intervals, up to usualIntervals
-	quick         int           // intervals in a row whose wait was under half of the usual
+	usual   habits
+	trial   habits // of the intervals at the floor
+	floored int    // intervals
+	quick   int    // intervals in a row whose wait was under half of the usual
+}
+
+// waits are those of an interval's entries.
+type waits struct {
+	mean   time.Duration
+	beyond time.Duration // the median
+}
+
+// habits are what the waits of some intervals have been.
+type habits struct {
+	waits
+	spread    waits
+	intervals int // up to usualIntervals
+}
+
+func (h *habits) learn(w waits) {
+	h.intervals = min(h.intervals+1, usualIntervals)
+	learn := func(usual, spread *time.Duration, wait time.Duration) {
+		*usual += (wait - *usual) / time.Duration(h.intervals)
+		*spread += ((wait - *usual).Abs() - *spread) / time.Duration(h.intervals)
+	}
+	learn(&h.mean, &h.spread.mean, w.mean)
+	learn(&h.beyond, &h.spread.beyond, w.beyond)
 }
 
 const (
-	// step is the part of itself by which the share falls in an interval, and at first rises. After a fall it rises half as fast.
+	// step is the part of itself by which a share falls in an interval, and at first rises. After a fall it rises half as fast.
 	step = 0.25
 	// firstPart is the part of its room with which work starts. A first burst builds a backlog that outlasts it by seconds.
 	firstPart = 1.0 / 3
-	// idlePart is the floor of ForMoves for a group that is all idle.
+	// idlePart is the least pace of a group that is all idle.
 	idlePart = 0.5
 	// callsPerTurns is about how many times as long as their turns calls take of the entries.
 	callsPerTurns = 2
+	// quickEntry is the usual wait beyond which the pace rises in proportion.
+	quickEntry = 8 * time.Millisecond
 	// usualIntervals is over about how many the usual wait is averaged.
 	usualIntervals = 16
 	// leastIntervals are learnt whatever else runs, since a new leader has nothing to go by.
 	leastIntervals = 8
-	// A wait is a delay if it exceeds the usual by one part in delayShare, and by so many times their spread.
-	delayShare   = 3
+	// A share that has fallen to the floor stays there for trialIntervals. In the first drainIntervals, earlier work is still under way.
+	trialIntervals, drainIntervals = 6, 2
+	// A wait is a delay if it exceeds the usual by one part in delayShare of a usual entry's, and by so many times their spread.
+	delayShare   = 2
 	delaySpreads = 2
 	// overloadedIntervals is after how many a backlog is more than a hiccup.
 	overloadedIntervals = 3
@@ -57,12 +92,13 @@ const (
 
 // NewGovernor returns one that grants the floor.
 func NewGovernor(l *limits.Budget, now time.Duration) Governor {
-	return Governor{limits: l, grant: Grant{Share: Floor}, beganAt: now, keptUpAt: now, calledAt: now}
+	return Governor{limits: l, grant: Grant{Share: Floor}, calm: firstPart, steady: 1, beganAt: now, keptUpAt: now, calledAt: now}
 }
 
 // An Entry is what a Governor is told of one.
 type Entry struct {
 	Wait       time.Duration // from its proposal until a majority had its results
+	Own        time.Duration // the part of that until the leader had run it
 	Steps      int64         // that the group's services have taken so far
 	Turns      time.Duration // that those have taken
 	Backlogged bool          // it left calls waiting
@@ -70,7 +106,7 @@ type Entry struct {
 
 // Add takes an entry whose results can leave now.
 func (g *Governor) Add(now time.Duration, e Entry) {
-	g.waited, g.entries, g.cleared = g.waited+e.Wait, g.entries+1, g.cleared || !e.Backlogged
+	g.waited, g.beyond, g.cleared = g.waited+e.Wait, append(g.beyond, max(e.Wait-e.Own, 0)), g.cleared || !e.Backlogged
 	if g.turns = e.Turns; e.Steps != g.steps {
 		g.steps, g.calledAt = e.Steps, now
 	}
@@ -90,13 +126,14 @@ func (g *Governor) Step(now time.Duration, in Inputs) {
 	}
 	handling := min(max(float64(g.turns-g.turnsBefore)/float64(now-g.beganAt), 0), 1)
 	g.handling, g.turnsBefore = g.handling+(handling-g.handling)/roomIntervals, g.turns
-	switch {
+	switch entries := len(g.beyond); {
 	case g.uncalled(now):
 		g.grant, g.keptUpAt = unlimited, now
-	case g.entries > 0:
-		g.judge(now, in)
+	case entries > 0:
+		slices.Sort(g.beyond)
+		g.judge(now, in, waits{g.waited / time.Duration(entries), g.beyond[entries/2]})
 	}
-	g.beganAt, g.waited, g.entries, g.cleared = now, 0, 0, false
+	g.beganAt, g.waited, g.beyond, g.cleared = now, 0, g.beyond[:0], false
 }
 
 // uncalled reports whether nobody is there to be delayed.
@@ -104,26 +141,39 @@ func (g *Governor) uncalled(now time.Duration) bool {
 	return now-g.calledAt > staleIntervals*g.limits.Interval.Get()
 }
 
-func (g *Governor) judge(now time.Duration, in Inputs) {
-	wait, working, share := g.waited/time.Duration(g.entries), in.Working || in.Moving, g.grant.Share
-	delayed := !g.cleared || g.learnt > 0 && g.noticed(wait-g.usual)
-	if g.quick++; wait >= g.usual/2 {
+func (g *Governor) judge(now time.Duration, in Inputs, w waits) {
+	working, known := in.Working || in.Moving, g.usual.intervals > 0
+	congested := known && g.noticed(w.beyond-g.usual.beyond, g.usual.spread.beyond)
+	delayed := !g.cleared || known && g.noticed(w.mean-g.usual.mean, g.usual.spread.mean)
+	if g.quick++; w.mean >= g.usual.mean/2 {
 		g.quick = 0
 	} else if g.quick >= leastIntervals { // a spell of long waits, such as an import, must not hide the next delay
-		g.learnt, g.quick = 0, 0
+		g.usual.intervals, g.quick = 0, 0
 	}
-	if !working || share <= Floor || g.learnt < leastIntervals {
-		g.learn(wait)
+	if !working || g.usual.intervals < leastIntervals {
+		g.usual.learn(w)
 	}
-	if g.backlogged = !g.cleared; g.cleared || in.Moving {
+	if g.cleared || in.Moving {
 		g.keptUpAt = now
 	}
 	backlogLasts := g.limits.Interval.Reached((now - g.keptUpAt) / overloadedIntervals)
 	g.grant.Overloaded = backlogLasts || g.grant.Overloaded && delayed
+
+	if g.calm, g.steady = follow(g.calm, delayed), follow(g.steady, !g.cleared); !in.Moving {
+		g.calm = firstPart
+	}
+	share := g.grant.Share
+	if share > Floor || !working {
+		g.trial, g.floored = habits{}, 0
+	}
 	switch {
 	case !working:
 		share, g.wary = in.Room*firstPart, false
-	case delayed:
+	case !g.cleared:
+		share *= 1 - step
+	case share <= Floor && g.wary:
+		share = g.try(w, in.Room)
+	case congested:
 		share, g.wary = share*(1-step), true
 	case g.wary:
 		share *= 1 + step/2
@@ -133,32 +183,47 @@ func (g *Governor) judge(now time.Duration, in Inputs) {
 	g.grant.Share = max(min(share, in.Room), Floor)
 }
 
-func (g *Governor) noticed(delay time.Duration) bool {
-	return delay > max(g.usual/delayShare, delaySpreads*g.spread) && g.limits.UnnoticedWait.Exceeded(delay)
+func follow(part float64, falls bool) float64 {
+	if falls {
+		return max(part*(1-step), Floor)
+	}
+	return min(part*(1+step), 1)
 }
 
-func (g *Governor) learn(wait time.Duration) {
-	g.learnt = min(g.learnt+1, usualIntervals)
-	g.usual += (wait - g.usual) / time.Duration(g.learnt)
-	g.spread += ((wait - g.usual).Abs() - g.spread) / time.Duration(g.learnt)
+// try takes an interval at the floor, and returns the next share.
+func (g *Governor) try(w waits, room float64) float64 {
+	if g.floored++; g.floored > drainIntervals {
+		g.trial.learn(w)
+	}
+	if g.floored < trialIntervals {
+		return Floor
+	}
+	trial := g.trial
+	if g.trial, g.floored = (habits{}), 0; !g.noticed(2*(trial.beyond-g.usual.beyond), g.usual.spread.beyond) {
+		return Floor * (1 + step/2)
+	}
+	trial.intervals = leastIntervals
+	g.usual, g.wary = trial, false
+	return room * firstPart
+}
+
+func (g *Governor) noticed(delay, spread time.Duration) bool {
+	return delay > max(g.usual.mean/delayShare, delaySpreads*spread) && g.limits.UnnoticedWait.Exceeded(delay)
 }
 
 // Grant returns the group's share.
 func (g *Governor) Grant() Grant { return g.grant }
 
-// ForMoves returns the share by which the registry admits the group's moves, given the leader's own room, since every commit needs that.
+// ForMoves returns the pace by which the registry admits the group's moves, given the leader's own room, since every commit needs that.
 //
-// Any work in the log makes the short entries of a nearly idle group several times as long, which its callers hardly feel. So
-// while it keeps up, it has a floor that grows with the time that its calls leave. Its room won't do for that, since the moves' own
-// work in the log takes from it. The work outside the log still follows the Grant.
+// A queue's wait is inverse to its idle time, so what more work adds to it is inverse to the square. The pace is therefore the
+// square of the time that calls leave. The room won't do for that, since the moves' own work takes from it. Any such work makes
+// the short entries of a nearly idle group several times as long, which its callers hardly feel, so only a backlog cuts the pace
+// by more than half. Where entries are slow anyway, each move lasts longer and its work shows less, so more may run.
 func (g *Governor) ForMoves(now time.Duration, room float64) float64 {
-	share := min(g.grant.Share, room)
-	switch {
-	case g.grant.Overloaded || g.uncalled(now):
+	if g.grant.Overloaded || g.uncalled(now) {
 		return 1
-	case g.backlogged:
-		return share
 	}
-	idle := max(room, 1-callsPerTurns*g.handling)
-	return max(share, min(room, idlePart*idle*idle))
+	idle, slowness := max(room, 1-callsPerTurns*g.handling), max(float64(g.usual.mean)/float64(quickEntry), 1)
+	return max(g.steady*min(room, idle*idle*max(idle*g.calm, idlePart*slowness)), Floor)
 }

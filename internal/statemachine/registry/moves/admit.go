@@ -16,7 +16,7 @@ import (
 func (c *Coordinator) admit() (blocked bool) {
 	jobs := c.jobs[:0]
 	c.underWay.Scan(func(_ uint64, m *record.Move) bool {
-		job, ok := jobOf(m), false
+		job, ok := c.job(m), false
 		job.Halting = m.Admitted && c.limits.HaltingAfter.Reached(c.since(m.Heard))
 		if job.State, ok = c.jobState(m); ok {
 			jobs = append(jobs, job)
@@ -55,6 +55,34 @@ func jobOf(m *record.Move) schedule.Job {
 	}
 }
 
+// job is jobOf with what depends on the move's groups. Until one of them has named its slowdown, moves start slowly.
+func (c *Coordinator) job(m *record.Move) schedule.Job {
+	job := jobOf(m)
+	_, named := c.slowdownOf(m)
+	job.Copied = named && (c.env.Limits.Move.SmallBytes.Exceeded(job.Bytes) || c.sparesLogs(m))
+	return job
+}
+
+// busySlowdown is that of a group whose calls take over a third of its time.
+const busySlowdown = 400
+
+// sparesLogs reports whether a move is to be a copy even if it is small enough for the logs. A copy costs more, but has only idle time.
+// In the log a few hundred KiB hold up all calls of both groups for as long as an entry or two take, and a large order would do so again and again.
+func (c *Coordinator) sparesLogs(m *record.Move) bool {
+	percent, named := c.slowdownOf(m)
+	return m.OfMany && !m.Urgent && c.limits.MoveCostBytes.Exceeded(m.View.Bytes) && (!named || percent >= busySlowdown)
+}
+
+// slowdownOf returns the larger of those that a move's groups have named.
+func (c *Coordinator) slowdownOf(m *record.Move) (percent uint32, named bool) {
+	for _, s := range c.state.Slowdowns {
+		if s.Group == m.View.Source || s.Group == m.View.Destination {
+			percent, named = max(percent, s.Percent), true
+		}
+	}
+	return percent, named
+}
+
 // walk returns a function that gives a line's next move that waits only for room.
 func (c *Coordinator) walk(line *btree.BTreeG[place], blocked *bool) (next func() (schedule.Job, bool)) {
 	at := 0
@@ -63,7 +91,7 @@ func (c *Coordinator) walk(line *btree.BTreeG[place], blocked *bool) (next func(
 			p, _ := line.GetAt(at)
 			obstacle := c.obstacle(p.move)
 			if obstacle == noObstacle {
-				job := jobOf(p.move)
+				job := c.job(p.move)
 				job.Behind, at = next, at+1
 				return job, true
 			}

@@ -61,7 +61,7 @@ func (c *Coordinator) Launch(order *record.Order, wanted []*record.Move, asOf ui
 			c.Unstage(m.Service, "a later order sends the service elsewhere")
 			c.state.LastMove++
 			order.Moves++
-			m.View.Id, m.View.Order = c.state.LastMove, id
+			m.View.Id, m.View.Order, m.OfMany = c.state.LastMove, id, c.limits.ReviewedPerMs.Exceeded(len(wanted))
 			c.queue(m)
 			continue
 		}

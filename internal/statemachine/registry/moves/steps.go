@@ -39,7 +39,8 @@ func (c *Coordinator) start(m *record.Move) {
 		c.expect(m)
 	case v.Phase == apiv1.Phase_PHASE_QUEUED:
 		c.enter(m, apiv1.Phase_PHASE_COPYING)
-		begin := &control.Begin{Move: v.Id, Service: m.Service, Destination: v.Destination, Staged: v.Staged, Throttled: v.RateLimit != 0}
+		begin := &control.Begin{Move: v.Id, Service: m.Service, Destination: v.Destination, Staged: v.Staged}
+		begin.Throttled = v.RateLimit != 0 || c.sparesLogs(m)
 		c.tell(v.Source, &control.Message{Kind: &control.Message_Begin{Begin: begin}})
 	}
 	c.gotOn(m)

@@ -1213,6 +1213,7 @@ type Move struct {
 	Price         float64                `protobuf:"fixed64,660,opt,name=price,proto3" json:"price,omitempty"`                                 // see request.Size; 0 unless the autopilot may take the move back
 	OfDrain       bool                   `protobuf:"varint,661,opt,name=of_drain,json=ofDrain,proto3" json:"of_drain,omitempty"`               // its source was being drained when it was ordered
 	SteeredAsOf   uint64                 `protobuf:"varint,13,opt,name=steered_as_of,json=steeredAsOf,proto3" json:"steered_as_of,omitempty"`  // see registry/overtaking.go
+	OfMany        bool                   `protobuf:"varint,640,opt,name=of_many,json=ofMany,proto3" json:"of_many,omitempty"`                  // its order is a large one
 	AdmittedAt    int64                  `protobuf:"varint,560,opt,name=admitted_at,json=admittedAt,proto3" json:"admitted_at,omitempty"`      // the clock when it was last given room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1365,6 +1366,13 @@ func (x *Move) GetSteeredAsOf() uint64 {
 		return x.SteeredAsOf
 	}
 	return 0
+}
+
+func (x *Move) GetOfMany() bool {
+	if x != nil {
+		return x.OfMany
+	}
+	return false
 }
 
 func (x *Move) GetAdmittedAt() int64 {
@@ -2233,7 +2241,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"BytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xa6\x04\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\xc0\x04\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -2252,7 +2260,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x06urgent\x18\xc1\x02 \x01(\bR\x06urgent\x12\x15\n" +
 	"\x05price\x18\x94\x05 \x01(\x01R\x05price\x12\x1a\n" +
 	"\bof_drain\x18\x95\x05 \x01(\bR\aofDrain\x12\"\n" +
-	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\x12 \n" +
+	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\x12\x18\n" +
+	"\aof_many\x18\x80\x05 \x01(\bR\x06ofMany\x12 \n" +
 	"\vadmitted_at\x18\xb0\x04 \x01(\x03R\n" +
 	"admittedAt\"\x86\x02\n" +
 	"\x05Order\x12\x0e\n" +

@@ -4,7 +4,8 @@
 // waiting for large ones or for staged ones, and those that bring relief from waiting for any. The rules:
 //
 //   - A small move is mirrored for as long as it runs, so only as many run as take a moment to copy. Each that ends lets another start.
-//   - That many are divided by the slowdown that follows from a group's budget of time (package budget). This is how a move's work in the log is paced.
+//   - Their work in the log counts so many times more as its group's slowdown says (package budget). This is how that work is paced.
+//   - Tiny moves have rooms of their own. They need the logs' time and copies need idle time, so neither should wait for the other.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
 //   - Orders take turns, and one that has no move running need not wait for those of the others to end.
@@ -46,6 +47,7 @@ type Job struct {
 	Precopied           bool // it was staged, so little is left to copy
 	Urgent              bool // its source is overloaded, so no slowdown counts
 	Throttled           bool // an operator has limited its rate, so it holds up no other
+	Copied              bool // its state doesn't pass through the logs
 	Halting             bool // it has room, and has lately not got on
 	// Behind, if set, gives the next of its Queue. Decide asks for that only when it has started a small job, so it never sees all of a long queue.
 	Behind func() (Job, bool)
@@ -66,6 +68,7 @@ type class uint8
 
 const (
 	express class = iota // small or precopied, and brings relief
+	tiny                 // it costs more for its messages than for its bytes
 	small
 	spare // small, and only staged
 	large
@@ -81,6 +84,8 @@ func classOf(l *limits.Registry, j *Job) class {
 		return spare
 	case j.hot():
 		return express
+	case !l.MoveCostBytes.Exceeded(j.Bytes):
+		return tiny
 	}
 	return small
 }
@@ -143,13 +148,18 @@ func Underrated(l *limits.Registry, estimate, bytes int64) bool {
 }
 
 // A tally counts moves, and what they have to copy.
-type tally struct{ moves, bytes int64 }
+type tally struct{ moves, bytes, logged int64 }
 
-func (t tally) with(j *Job) tally { return tally{t.moves + 1, t.bytes + j.toCopy()} }
+func (t tally) with(j *Job) tally {
+	if t.moves, t.bytes = t.moves+1, t.bytes+j.toCopy(); !j.Copied {
+		t.logged += j.toCopy()
+	}
+	return t
+}
 
-// weight is what some small moves use of RunningBytes. The more they are slowed down, the more their number counts.
+// weight is what some small moves use of RunningBytes. The more they are slowed down, the more their work in the log counts.
 func (t tally) weight(l *limits.Registry, slowdown int64) int64 {
-	return t.bytes + (t.bytes+t.moves*l.MoveCostBytes.Get())*slowdown/100
+	return t.bytes + (t.logged+t.moves*l.MoveCostBytes.Get())*slowdown/100
 }
 
 // A room is what the moves of one class use of a group, in one direction.
