@@ -257,7 +257,7 @@ func (n *node) connect(stop func(error)) error {
 	n.retirees = openRetirees(n.folder, n.log)
 	n.upgrader, n.surveyor = newUpgrader(n, credentials), newSurveyor(n)
 	n.transport = transport.New(transport.Config{
-		Formats: formats.Current, GiveTurn: process.GiveTurn,
+		Formats: formats.Current, GiveTurn: process.GiveTurnUnlessHurried,
 		Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Foreign: n.upgrader.greet, Log: n.log,
 	})
 	n.directory.changed, n.directory.replaced, n.directory.authority = n.transport.Refresh, stop, credentials.CheckSignature

@@ -69,6 +69,13 @@ func GiveTurn() {
 // GiveTurn serves world.GiveTurn.
 func (*World) GiveTurn() { GiveTurn() }
 
+// GiveTurnUnlessHurried is for the sending of what other background work has made. In a hurry that work's own third is limit enough.
+func GiveTurnUnlessHurried() {
+	if t := theTurns(); !t.inHurry(t.now()) {
+		GiveTurn()
+	}
+}
+
 // Hurry says that for the next moment callers are waiting for background work, which then has a third of the time at once.
 func Hurry() { theTurns().hurry() }
 
@@ -88,6 +95,8 @@ func (t *turns) hurry() {
 		}
 	}
 }
+
+func (t *turns) inHurry(now time.Duration) bool { return int64(now) < t.hurriedTo.Load() }
 
 func (t *turns) stintIsOver() bool { return t.few && int64(t.now()) >= t.stintEndsAt.Load() }
 
@@ -122,7 +131,7 @@ func (t *turns) await(yield func()) {
 
 // terms returns the patience of those in line, and their rest for each stint.
 func (t *turns) terms(now time.Duration) (limit, ratio time.Duration) {
-	if int64(now) < t.hurriedTo.Load() {
+	if t.inHurry(now) {
 		return hurriedPatience, hurriedRestPerStint
 	}
 	return patience, restPerStint

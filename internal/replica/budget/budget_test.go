@@ -198,3 +198,53 @@ func TestAGroupWithMuchRoomAdmitsMovesThoughTheyLengthenItsEntries(t *testing.T)
 		}
 	}
 }
+
+// On a grid whose machines were denied much of their time, and beside moves in the log, copies sat at their floor with cores idle.
+func TestACopyDoesNotGiveWayToWhatItCannotCause(t *testing.T) {
+	for name, entry := range map[string]func(n int) Entry{
+		"the leader runs its entries slowly": func(int) Entry { return Entry{Wait: 40 * ms, Own: 38 * ms} },
+		"a third of the entries wait long":   func(n int) Entry { return Entry{Wait: 5*ms + time.Duration(n%3/2)*100*ms, Own: 3 * ms} },
+	} {
+		g, n := newGroup(), 0
+		g.run(2*time.Second, Inputs{Room: 0.5}, func(float64) Entry { return Entry{Wait: 5 * ms, Own: 3 * ms, Steps: int64(g.now)} })
+		share := g.run(2*time.Second, Inputs{Room: 0.5, Moving: true}, func(float64) Entry {
+			n++
+			e := entry(n)
+			e.Steps = int64(g.now)
+			return e
+		})
+		if !near(share, 0.5) {
+			t.Errorf("%s: the share was %.3f", name, share)
+		}
+	}
+}
+
+func TestACopySoonGoesOnIfGivingWayHasHelpedNobody(t *testing.T) {
+	got := copyFor(4*time.Second, 1, func(share float64) time.Duration {
+		if share > 0 {
+			return 40 * ms
+		}
+		return 5 * ms
+	})
+	if got < 0.9 {
+		t.Errorf("from 2 s on the share was %.3f", got)
+	}
+}
+
+func TestThePaceOfWorkInTheLogFollowsTheTimeThatCallsLeave(t *testing.T) {
+	for _, c := range []struct {
+		turns float64
+		wait  time.Duration
+		want  float64
+	}{{0.02, 3 * ms, 0.88}, {0.27, 3 * ms, 0.1}, {0.42, 3 * ms, Floor}, {0.27, 24 * ms, 0.32}} {
+		g, room := newGroup(), 1-2*c.turns
+		entry := func(float64) Entry {
+			return Entry{Wait: c.wait, Steps: int64(g.now), Turns: time.Duration(c.turns * float64(g.now))}
+		}
+		g.run(2*time.Second, Inputs{Room: room}, entry)
+		g.run(2*time.Second, Inputs{Room: room, Moving: true}, entry)
+		if got := g.ForMoves(g.now, room); !near(got, c.want) {
+			t.Errorf("%+v: the pace is %.3f", c, got)
+		}
+	}
+}

@@ -438,3 +438,30 @@ func TestAmongThousandsOfMovesMostEntriesReviewNoneAndANewOrderDoesNotWait(t *te
 		t.Fatal("a new order has waited")
 	}
 }
+
+func TestALargeOrderKeepsAllButTinyServicesOutOfABusyGroupsLog(t *testing.T) {
+	const unnamed = 1
+	for _, c := range []struct {
+		moves, slowdown uint32
+		bytes           int64
+		urgent, copied  bool
+	}{
+		{40, 900, 400 << 10, false, true}, {40, unnamed, 400 << 10, false, true},
+		{40, 150, 400 << 10, false, false}, {4, 900, 400 << 10, false, false}, {40, 900, 8 << 10, false, false}, {40, 900, 400 << 10, true, false},
+	} {
+		h := newHarness(t, false)
+		h.found(2, 100)
+		if c.slowdown != unnamed {
+			h.apply(h.slice(nil, 1, &control.Message{Kind: &control.Message_Slowdown{Slowdown: c.slowdown}}))
+		}
+		o := shape(c.moves, func(i uint32) (uint32, uint32) { return 2*i + 1, 1 })
+		for _, size := range o.Sizes {
+			size.Bytes, size.Urgent = c.bytes, c.urgent
+		}
+		must(0, h.do(orderOf(o), nil))(t)
+		i := slices.IndexFunc(h.told, func(m told) bool { return m.GetBegin() != nil })
+		if copied := h.told[i].GetBegin().Throttled; copied != c.copied {
+			t.Errorf("%+v: it is to be a copy: %v", c, copied)
+		}
+	}
+}

@@ -130,7 +130,7 @@ type manifest struct {
 func (m manifest) Sync() error {
 	process.GiveTurn()
 	defer process.GiveTurn()
-	if err := m.File.Sync(); err != nil {
+	if err := syncFile(m.File); err != nil {
 		return err
 	}
 	info, err := m.Stat()
@@ -149,8 +149,16 @@ func (a *anchoredFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 }
 
 func (a *anchoredFS) OpenDir(name string) (vfs.File, error) {
-	return guardOpening(a, func() (vfs.File, error) { return a.FS.OpenDir(name) })
+	dir, err := guardOpening(a, func() (vfs.File, error) { return a.FS.OpenDir(name) })
+	if err != nil {
+		return nil, err
+	}
+	return folder{dir}, nil
 }
+
+type folder struct{ vfs.File }
+
+func (f folder) Sync() error { return syncFile(f.File) }
 
 func (a *anchoredFS) Link(from, to string) error {
 	return a.guard(func() error { return a.FS.Link(from, to) })

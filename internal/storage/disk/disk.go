@@ -190,15 +190,15 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	return n, nil
 }
 
-func (t *table) flushed(then func() error) error {
+func (t *table) flushed(then func(vfs.File) error) error {
 	if err := t.buffer.Flush(); err != nil {
 		return err
 	}
-	return then()
+	return then(t.File)
 }
 
-func (t *table) Sync() error     { return t.flushed(t.File.Sync) }
-func (t *table) SyncData() error { return t.flushed(t.File.SyncData) }
+func (t *table) Sync() error     { return t.flushed(syncFile) }
+func (t *table) SyncData() error { return t.flushed(syncData) }
 
 func (t *table) Close() error {
 	if t.buffer == nil {

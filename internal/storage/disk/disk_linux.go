@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"meridian/internal/platform/process"
 )
 
 // startWriteBack sends a part of a file on its way to the disk. It makes nothing durable. The file's own SyncTo does
@@ -23,11 +25,25 @@ func syncRange(file vfs.File, from, end int64, flags int) error {
 	if end <= from { // a length of 0 would mean the whole file
 		return nil
 	}
-	err := unix.SyncFileRange(int(file.Fd()), from, end-from, flags)
+	var err error
+	if flags == unix.SYNC_FILE_RANGE_WRITE {
+		err = unix.SyncFileRange(int(file.Fd()), from, end-from, flags)
+	} else {
+		err = process.BlockingSyscall(unix.SYS_SYNC_FILE_RANGE, file.Fd(), uintptr(from), uintptr(end-from), uintptr(flags))
+	}
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}
 	return os.NewSyscallError("sync_file_range", err)
+}
+
+// syncFile is the file's Sync, and syncData its SyncData, but calls go on meanwhile.
+func syncFile(file vfs.File) error {
+	return os.NewSyscallError("fsync", process.BlockingSyscall(unix.SYS_FSYNC, file.Fd(), 0, 0, 0))
+}
+
+func syncData(file vfs.File) error {
+	return os.NewSyscallError("fdatasync", process.BlockingSyscall(unix.SYS_FDATASYNC, file.Fd(), 0, 0, 0))
 }
 
 func flushFileSystem(of *os.File) error {

@@ -13,4 +13,7 @@ import (
 func startWriteBack(vfs.File, int64, int64) error { return nil }
 func awaitWriteBack(vfs.File, int64) error        { return nil }
 
+func syncFile(file vfs.File) error { return file.Sync() }
+func syncData(file vfs.File) error { return file.SyncData() }
+
 func flushFileSystem(*os.File) error { return syscall.Sync() }

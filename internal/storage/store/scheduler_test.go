@@ -86,3 +86,22 @@ func TestNoCompactionBeginsWhileServicesMove(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestACompactionHurriesOnlyOnceItIsBehind(t *testing.T) {
+	file, err := vfs.NewMem().Create("table", CategoryCompaction)
+	must(t, err)
+	var hurried bool
+	g := &compactionGate{hurry: func() { hurried = true }}
+	for _, step := range []struct {
+		sublevels       int32
+		postponed, want bool
+	}{{9, false, false}, {16, false, true}, {2, false, false}, {23, true, false}, {26, false, false}, {31, false, true}, {3, false, false}, {16, false, true}} {
+		g.postpone(step.postponed)
+		g.noteDepth(step.sublevels)
+		hurried = false
+		_, err := compactionFile{file, g}.Write([]byte("block"))
+		if must(t, err); hurried != step.want {
+			t.Errorf("%+v: it hurried: %v", step, hurried)
+		}
+	}
+}

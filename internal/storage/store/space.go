@@ -122,14 +122,11 @@ const maxPile = 4096
 // pilingShare is the part of that from which on more is done to get them merged: see compactionGate.rank and refuse.
 const pilingShare = 32
 
-// behindSublevels is twice the depth at which a compaction begins. Nothing slows the writers, so from there on compactions must hurry.
-const behindSublevels = 16
-
 // countPile tells the gate how many tables have yet to be compacted for the first time.
 func (s *Store) countPile() *pebble.Metrics {
 	m := s.db.Metrics()
 	s.compactions.pile.Store(m.Levels[0].TablesCount)
-	s.compactions.behind.Store(m.Levels[0].Sublevels >= behindSublevels)
+	s.compactions.noteDepth(m.Levels[0].Sublevels)
 	return m
 }
 
@@ -197,7 +194,7 @@ type compactionGate struct {
 	space   *diskspace.Space // nil if compactions have no rank
 	images  atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
 	pile    atomic.Int64     // see Store.countPile
-	behind  atomic.Bool      // likewise
+	behind  atomic.Bool      // see noteDepth
 	hurry   func()           // see Options.Hurry
 	closing atomic.Bool      // Pebble would wait for a compaction to end, and in a rollout calls wait for that
 	moving  atomic.Bool      // see Store.SetMoving
@@ -213,6 +210,7 @@ type compactionGate struct {
 	refusedAt int64  // the pile at that time
 	stuck     bool   // none has been written since
 	postponed bool   // see Store.reviewPostponement
+	excused   int32  // the depth of the newest tables that comes of that
 	release   func() // gives up the slot, while the gate keeps it
 
 	ends [][]byte // at which the last compaction cuts its tables: see stretchEnds
@@ -274,6 +272,20 @@ func (g *compactionGate) keepsSlot() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.release != nil
+}
+
+// dueSublevels is about the depth of the newest tables at which a compaction begins.
+const dueSublevels = 8
+
+// noteDepth finds that compactions are behind, if as many tables have piled up again since one could have begun. Nothing slows
+// the writers, so they must then hurry.
+func (g *compactionGate) noteDepth(sublevels int32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.postponed || sublevels < g.excused {
+		g.excused = sublevels
+	}
+	g.behind.Store(sublevels >= max(g.excused, dueSublevels)+dueSublevels)
 }
 
 func (g *compactionGate) postpone(postponed bool) {

@@ -46,6 +46,8 @@ func TestRules(t *testing.T) {
 		"a second doesn't wait for a full room": {[]Job{job(Copying, 3, 30*mib, 0), job(Waiting, 3, mib, 0), {Order: 1, Destination: 3, Bytes: mib}, {Order: 1, Destination: 3, Bytes: mib}}, "[] [2]"},
 		"but a third does":                      {[]Job{job(Copying, 3, 30*mib, 0), {Order: 1, State: Copying, Destination: 3, Bytes: mib}, {Order: 2, Destination: 3, Bytes: mib}}, "[] []"},
 		"a delayed group takes fewer":           {[]Job{job(Copying, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0)}, "[] []"},
+		"but not for the bytes of copies":       {slices.Repeat([]Job{{Destination: 3, Bytes: 10 * mib, Copied: true}}, 3), "[] [0 1]"},
+		"tiny ones don't wait for copies":       {[]Job{job(Copying, 1, 32*mib, 0), waiting, job(Waiting, 1, 4<<10, 0)}, "[] [2]"},
 		"as does one that has said nothing":     {[]Job{job(Copying, 4, 3*mib, 0), job(Waiting, 4, 3*mib, 0)}, "[] []"},
 		"of the cool ones the busier go first":  {[]Job{job(Waiting, 3, 3*mib, 0), job(Waiting, 3, 3*mib, 0.002)}, "[] [1]"},
 		"a large copy runs beside hot ones":     {[]Job{giant, job(Waiting, 1, mib, 0.3)}, "[] [1]"},
