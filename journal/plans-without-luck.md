@@ -48,11 +48,29 @@ Two scenarios were run in 16, and then 48, shifts of their timing: a weak destin
 
 **A wrong guess:** that the weak group lost a further service because it was still working off its backlog. It was 72% busy with calls of 20 ms, and such a group is often full for 400 ms by chance.
 
-## The busiest service may stay
+## What failed: leaving the busiest service at home
 
 In `surge` the busiest service alone takes three quarters of a group. Moved, it took its backlog to cold caches, and that group stood at 91 to 99%: `cooled_s` was 3 on a quiet machine of 32 cores.
-A plan now tries moving the others instead, and keeps that if no group ends hotter and no more is copied. Staging counts the busiest for half, so that the others are spread.
+So a plan tried moving the others instead, and kept that if no group ended hotter and no more was copied. Staging counted the busiest for half, so that the others were spread.
 With groups of one replica and services of 256 MiB, in one run each, the p99s of the surge's first two seconds went from 202 and 127 ms to 155 and 43, and `cooled_s` from 2 to 1.
+But with groups of 7 on the quiet machine, one run never cooled, and refused 1.2%. It was not traced. Perhaps the source had no time to spare for keeping that service's staged copy current, and for deleting the others. The rule was taken out.
+
+## On 32 quiet cores
+
+The workloads were shortened. "Discount" is the build with that alone, and "all" still left the busiest service at home. The starred run was noisy: the host denied it 29 s of CPU time.
+
+| | | discount | all |
+|---|---|---|---|
+| `draw wander --autopilot`, groups of one replica, five side by side | seeds | 701 to 710 | 711 to 720 |
+| | seeds with refusals; with a service that moved twice | 2; none | none; none |
+| | longest wait | 286 to 2,393 ms | 300 to 550 ms |
+| `hot-group`, one run | `cooled_s`; stall | 1; 419 ms | 1; 280 ms, with cheaper freezes too |
+| `surge --autopilot`, one run | `cooled_s`; refused | 3; none | never; 1.2% |
+| `cool-unrefused --autopilot`, one run | refused; longest wait | none\*; 841 ms\* | not run |
+| `blip` at 0.75 of its rate, one run | refused; longest wait | not run | none; 3.8 s |
+| `noisy-neighbour`, one run | the quiet services' refusals; their longest wait | none; 49 ms | not run |
+
+Release 4810e2f4 refused 9.9, 5.3 and 6.0% in `cool-unrefused` on the second of those machines.
 
 ## Left open
 

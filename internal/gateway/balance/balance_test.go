@@ -222,7 +222,7 @@ func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T)
 	plan, _ := g.Prepare(unlimited, 2<<30)
 	expect(t, plan, "a>1 b>2", "")
 	plan, _ = g.Prepare(unlimited, 8<<30)
-	expect(t, plan, "a>1 b>2 c>1", "")
+	expect(t, plan, "a>1 b>2 c>2", "")
 	for i, m := range plan.Moves {
 		g[0].Services[i].Staged = &Staged{To: m.To, Ready: true, Own: true}
 	}
@@ -233,26 +233,16 @@ func TestAWarmGroupsLargeServicesAreStagedAndJustEnoughAreFinished(t *testing.T)
 
 	surge := slices.Clone(g)
 	surge[0] = group(0, g[0].Services[0], g[0].Services[1], g[0].Services[4], Service{Address: "c", Busy: 0.6, Bytes: 1 << 30, Staged: g[0].Services[2].Staged})
-	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>1", "")
-	surge[1].Busy = 0.3
-	expect(t, surge.Rebalance(unlimited), "c>2", "")
-	surge[0].Busy, surge[1].Busy = 1.05, 0.2 // now there is no time for a copy
+	expect(t, surge.Rebalance(Limits{Hot: DefaultHot, Moves: 9}), "c>2", "")
+	surge[2].Busy = 0.3
 	expect(t, surge.Rebalance(unlimited), "c>1", "")
+	surge[0].Busy, surge[2].Busy = 1.05, 0.2 // now there is no time for a copy
+	expect(t, surge.Rebalance(unlimited), "c>2", "")
 
 	g[0].Busy = 0.1
 	if _, needless := g.Prepare(unlimited, 8<<30); len(needless) != 3 {
 		t.Errorf("of a cool group's copies, %v are needless", needless)
 	}
-}
-
-func TestTheBusiestServiceStaysIfItWouldBeAsHotElsewhere(t *testing.T) {
-	staged := func(address string, busy float64, to uint32) Service {
-		return Service{Address: address, Busy: busy, Bytes: 1 << 30, Staged: &Staged{To: to, Ready: true, Own: true}}
-	}
-	g := Grid{group(0, staged("a", 0.76, 1), staged("b", 0.52, 2), staged("c", 0.41, 1)), group(1), group(2)}
-	expect(t, g.Rebalance(unlimited), "b>2 c>1", "group 0 stays at 76%")
-	g[0].Busy += 0.15 // that can't move
-	expect(t, g.Rebalance(unlimited), "a>1 b>2", "")
 }
 
 func TestMovesThatGainTooLittleAreNotWorthwhile(t *testing.T) {

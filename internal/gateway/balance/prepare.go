@@ -47,13 +47,6 @@ func (g Grid) Prepare(limits Limits, perGroup int64) (p Plan, needless []string)
 	d, c := g.newDraft(limits), filledMarks(limits.Hot)
 	for _, from := range d.groups {
 		left, load := perGroup, from.Busy
-		mayStay := true
-		book := func(surging *Service, to *place) { // the busiest may stay (keepBusiest), so it counts for half
-			if mayStay {
-				surging.Busy, mayStay = surging.Busy/2, false
-			}
-			d.move(surging, from, to)
-		}
 		grown := func(s *Service) *Service {
 			surging := *s
 			surging.Busy /= min(max(load, warmFrom*limits.Hot), 1)
@@ -67,7 +60,7 @@ func (g Grid) Prepare(limits Limits, perGroup int64) (p Plan, needless []string)
 			}
 			left -= s.Bytes
 			if to := d.find(s.Staged.To); to != nil {
-				book(grown(s), to)
+				d.move(grown(s), from, to)
 			}
 		}
 		staged := len(p.Moves)
@@ -80,7 +73,7 @@ func (g Grid) Prepare(limits Limits, perGroup int64) (p Plan, needless []string)
 				continue
 			}
 			p.Moves = append(p.Moves, Move{*s, from.ID, to.ID})
-			book(surging, to)
+			d.move(surging, from, to)
 			room[to.ID] -= s.Bytes
 			left, limits.Bytes = left-s.Bytes, limits.Bytes-s.Bytes
 		}

@@ -81,9 +81,7 @@ func (r *relief) carryOut() {
 	}
 	parcels := r.parcels((*Service).free)
 	r.shedEnough(parcels)
-	if urgent { // the small moves are the first relief, even if a large one makes them needless later
-		r.keepBusiest(first, parcels)
-	} else if r.resource != Code {
+	if !urgent && r.resource != Code { // in an overload the small moves are the first relief, even if a large one makes them needless later
 		r.prune(first)
 	}
 	r.shareOut(parcels)
@@ -92,41 +90,6 @@ func (r *relief) carryOut() {
 		r.shed(misplaced, 0)
 		r.shareOut(misplaced)
 	}
-}
-
-// keepBusiest sheds the others instead, if the busiest service would make its destination hot, and may as well stay. Its caches are warm
-// where it is, and it has the longest backlog to take along.
-func (r *relief) keepBusiest(first int, parcels []parcel) {
-	steps := slices.Clone(r.steps[first:])
-	if len(steps) == 0 {
-		return
-	}
-	busiest := slices.MaxFunc(steps, func(a, b step) int {
-		return cmp.Compare(r.from.takes(a.service, r.resource), r.from.takes(b.service, r.resource))
-	})
-	if busiest.to.takes(busiest.service, r.resource) < r.cooled || busiest.to.Level(r.resource) <= r.filled {
-		return
-	}
-	worst, left, why := r.worstSince(first), r.left, r.why
-	r.undo(first)
-	r.shedEnough(slices.DeleteFunc(slices.Clone(parcels), func(p parcel) bool { return p.Service == busiest.service }))
-	if !r.overloaded() && r.worstSince(first) <= worst+sliverMargin && r.left.Bytes >= left.Bytes {
-		return
-	}
-	r.undo(first)
-	for _, st := range steps {
-		r.move(st.service, st.from, st.to)
-	}
-	r.why = why
-}
-
-// worstSince returns the highest level at either end of the steps from the first on.
-func (r *relief) worstSince(first int) float64 {
-	worst := r.level()
-	for _, st := range r.steps[first:] {
-		worst = max(worst, st.to.Level(r.resource))
-	}
-	return worst
 }
 
 // meanLevel is what all groups would have if the load were shared out among those that can take it.
