@@ -158,6 +158,7 @@ func (r *querier) route(q *query) {
 func (r *querier) land(q *query) {
 	if q.state == queryFlying {
 		q.readers.replicas[q.replica].flying--
+		q.readers.flying--
 		q.state = queryResting
 	}
 }

@@ -12,6 +12,7 @@ import (
 type readers struct {
 	group    *group
 	replicas []reader
+	flying   int  // to all of them
 	listed   bool // in querier.unsent
 	turn     int  // where the search for a replica begins, so that ties are shared
 
@@ -40,9 +41,6 @@ type reader struct {
 	queries []byte // for that frame
 }
 
-// leadersWeight is how many of a follower's queries one of the leader's counts for. Calls need the leader's time.
-const leadersWeight = 8
-
 func (r *querier) readersOf(g *group) *readers {
 	rs := r.groups[g]
 	if rs == nil {
@@ -58,27 +56,27 @@ func (r *querier) list(rs *readers) {
 	}
 }
 
-// choose returns the replica with the shortest queue, among those in the best health. The leader is the first to know that a new entry is
-// verified, so it wins a tie unless the group is quiet.
+// choose returns the replica with the shortest queue, among those in the best health. Calls need the leader's time, so followers come first.
+// But the leader is the first to know that a new entry is verified, so it gets a lone query to a group that is being written.
 func (r *querier) choose(rs *readers) (best int) {
 	const trouble = 1 << 24
 	least := -1
 	for step := range rs.replicas {
 		i := (rs.turn + step) % len(rs.replicas)
 		replica := &rs.replicas[i]
-		cost := 2*replica.flying + 1
-		if leads := rs.group.leads(uint16(i)); leads && rs.quiet {
-			cost = leadersWeight*2*replica.flying + 2
+		cost := 1 + replica.flying
+		if leads := rs.group.leads(uint16(i)); leads && (rs.quiet || rs.flying > 0) {
+			cost += trouble
 		} else if leads {
-			cost = leadersWeight * 2 * replica.flying
+			cost = 0
 		}
 		switch {
 		case r.silent(rs, i):
-			cost += 3 * trouble
+			cost += 8 * trouble
 		case !replica.serves:
-			cost += 2 * trouble
+			cost += 4 * trouble
 		case r.now < replica.avoidUntil:
-			cost += trouble
+			cost += 2 * trouble
 		}
 		if least < 0 || cost < least {
 			best, least = i, cost
@@ -107,7 +105,7 @@ func (r *querier) send(q *query) {
 	}
 	q.state, q.replica, q.sentAt, q.To, q.Epoch = queryFlying, r.choose(rs), r.now, q.service.id, q.service.route.Epoch
 	replica := &rs.replicas[q.replica]
-	replica.flying, replica.queries = replica.flying+1, q.Append(replica.queries)
+	rs.flying, replica.flying, replica.queries = rs.flying+1, replica.flying+1, q.Append(replica.queries)
 	if r.list(rs); r.limits.FrameBytes.Reached(len(replica.queries)) {
 		r.sendFrame(rs, q.replica)
 	}
@@ -192,7 +190,7 @@ func (r *querier) takeFloor(q *query, floor uint64) {
 func (r *querier) tendRound(rs *readers) {
 	ended := func(q *query) bool { return q.done == nil || q.readers != rs }
 	rs.current, rs.next = slices.DeleteFunc(rs.current, ended), slices.DeleteFunc(rs.next, ended)
-	if len(rs.current)+len(rs.next) == 0 && !slices.ContainsFunc(rs.replicas, func(replica reader) bool { return replica.flying > 0 }) {
+	if len(rs.current)+len(rs.next)+rs.flying == 0 {
 		return
 	}
 	if !rs.open {

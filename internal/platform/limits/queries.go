@@ -2,8 +2,8 @@ package limits
 
 // Queries holds the limits of read-only handlers, at a replica and at a gateway.
 type Queries struct {
-	// Stint is how long a replica runs queries before it sends their results, and lets entries and other services have a turn.
-	Stint Duration `default:"250us" draw:"1us..10ms"`
+	// Stint is how long a replica runs queries before it lets entries and other services have a turn.
+	Stint Duration `default:"100us" draw:"1us..10ms"`
 	// LongRun is the work of one query beyond which its service's queries rest, for three times the excess.
 	LongRun Duration `default:"2ms" draw:"1us..20ms"`
 	// MaxWait is how long a query may wait for its turn at a replica. It must allow for a few turns, or none ever runs.

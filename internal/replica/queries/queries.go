@@ -91,6 +91,7 @@ type Desk struct {
 	quotas   quotas
 	outbox   outbox
 
+	stints             int
 	serving, reviewing bool // serve or review is due
 	wake               func()
 }
@@ -174,13 +175,18 @@ func (d *Desk) start() {
 	}
 }
 
+// stintsPerFrame is how many stints' results leave together, while more queries wait. A packet costs a tenth of a stint.
+const stintsPerFrame = 4
+
 // serve is one stint.
 func (d *Desk) serve() {
 	s := stint{world: d.cfg.World, began: d.cfg.World.Elapsed(), limit: &d.limits.Stint}
 	for d.takeTurn(&s); !s.isOver() && d.beginTurn(); {
 		d.takeTurn(&s)
 	}
-	d.outbox.flush()
+	if d.stints++; len(d.ready) == 0 || d.stints%stintsPerFrame == 0 || s.work >= stintsPerFrame*s.limit.Get() {
+		d.outbox.flush()
+	}
 	if d.yield != nil && s.isOver() {
 		d.yield()
 	}

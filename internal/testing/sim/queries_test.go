@@ -58,7 +58,7 @@ func (s *simulation) isolate(members ...*member) (mend func()) {
 	return s.sever(func(from, to grid.NodeID) bool { return from.Group == to.Group && has(from) != has(to) })
 }
 
-func TestEveryReplicaAnswersQueriesAndNoEntryIsMade(t *testing.T) {
+func TestEveryFollowerAnswersQueriesAndNoEntryIsMade(t *testing.T) {
 	scenario(t, calm(1, 7), func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		s.writeThrough(s.gateways[0], c)
@@ -71,8 +71,7 @@ func TestEveryReplicaAnswersQueriesAndNoEntryIsMade(t *testing.T) {
 		s.pass(200 * time.Millisecond)
 		for _, m := range g.members {
 			h := m.replica.Health()
-			s.expect(h.Queries > 0 && h.Commit == commit, "%v has answered %d queries, and has committed %d entries", m, h.Queries, h.Commit-commit)
-			s.expect(m == g.leader() || h.Queries > g.leader().replica.Health().Queries, "the leader has answered more than %v", m)
+			s.expect((h.Queries > 50) == (m != g.leader()) && h.Commit == commit, "%v has answered %d queries, and has committed %d entries", m, h.Queries, h.Commit-commit)
 		}
 	})
 }
