@@ -89,6 +89,7 @@ func TestAFormerLeaderThatWasPausedGivesNoStaleAnswer(t *testing.T) {
 			return id == s.gateways[0].id || slices.ContainsFunc(others, func(m *member) bool { return m.id == id })
 		}
 		mendReader := s.sever(func(from, to grid.NodeID) bool { return from == reader.id && unreached(to) })
+		mendWriter := s.sever(func(from, to grid.NodeID) bool { return from == s.gateways[0].id && (to == old.id || to == loyal.id) }) // so those know of no later entry
 		s.writeThrough(s.gateways[0], c)
 		alone := s.readMany(reader, c, 300*time.Millisecond)
 		resume()
@@ -98,6 +99,7 @@ func TestAFormerLeaderThatWasPausedGivesNoStaleAnswer(t *testing.T) {
 		mendReader()
 		s.expectReplies(s.readMany(reader, c, 5*time.Second)...)
 		mendGroup()
+		mendWriter()
 	})
 }
 
@@ -156,12 +158,18 @@ func TestAQueryShowsNoEntryThatIsNotCommitted(t *testing.T) {
 		c, g, reader := s.deployOn(0)[0], s.groups[0], s.gateways[1]
 		s.writeThrough(s.gateways[0], c)
 		s.warmUp(reader, c)
-		mend := s.isolate(g.leader())
+		s.pass(time.Second)
+		leader := g.leader()
+		unreached := except(g.members, leader)[0] // so every round has the leader's log
+		mend, mendReader := s.isolate(leader), s.sever(func(from, to grid.NodeID) bool { return from == reader.id && to == unreached.id })
 		s.ask(c, testservice.Task{Keys: 8, Writes: 1})
-		s.pass(20 * time.Millisecond)
+		s.await(time.Second, func() string {
+			return unless(slices.ContainsFunc(leader.tentative, func(e execution) bool { return len(e.drafts) > 0 }), "the leader has not run the call")
+		})
 		s.expectReplies(s.readMany(reader, c, 10*time.Second)...)
 		s.awaitCalls()
 		mend()
+		mendReader()
 	})
 }
 
