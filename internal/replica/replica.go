@@ -153,7 +153,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if err := r.openState(); err != nil {
 		return nil, err
 	}
-	r.queries.r, r.queries.guard = r, queries.NewGuard(w.NewLane("machine", world.Compute))
+	r.queries.r, r.queries.guard = r, queries.NewGuard(w.NewLane("machine", world.Compute), w.Elapsed)
 	r.applier, r.probes = newApplier(r), newDiskProbes(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,

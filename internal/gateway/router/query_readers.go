@@ -56,18 +56,24 @@ func (r *querier) list(rs *readers) {
 	}
 }
 
-// choose returns the replica with the shortest queue, among those in the best health. Calls need the leader's time, so followers come first.
-// But the leader is the first to know that a new entry is verified, so it gets a lone query to a group that is being written.
+// choose returns the replica with the shortest queue, among those in the best health. Calls need the leader's time, so it gets one query at a
+// time, and only if all followers have deep queues. But it is the first to know that a new entry is verified, so it also gets a lone
+// query to a group that is being written.
 func (r *querier) choose(rs *readers) (best int) {
+	const deepQueue = 8
 	const trouble = 1 << 24
 	least := -1
 	for step := range rs.replicas {
 		i := (rs.turn + step) % len(rs.replicas)
 		replica := &rs.replicas[i]
 		cost := 1 + replica.flying
-		if leads := rs.group.leads(uint16(i)); leads && (rs.quiet || rs.flying > 0) {
+		switch {
+		case !rs.group.leads(uint16(i)):
+		case replica.flying > 0:
 			cost += trouble
-		} else if leads {
+		case rs.quiet || rs.flying > 0:
+			cost = deepQueue
+		default:
 			cost = 0
 		}
 		switch {

@@ -44,8 +44,8 @@ var fixed = map[string]string{
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
 	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.recordBytes instances.hotPlaces instances.tries
 		instances.leftAt instances.nameAt host.drawPeriod host.leastTimers host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
-	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble replica.count
-		replica.maxQueryFuel queries.queryBytes queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
+	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
+		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
 	"a real core's, of which the simulation has none": `host.yieldWork`,
 	"a lease's, which only real gateways have":        `router.renewals`,
 	"the autopilot's, which only scenarios run":       `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,

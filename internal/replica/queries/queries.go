@@ -168,9 +168,11 @@ func (d *Desk) start() {
 	if d.serving {
 		return
 	}
+	d.cfg.Guard.working.Store(true)
 	if d.serving = d.beginTurn(); d.serving {
 		d.lane.Do(d.serve)
 	} else {
+		d.cfg.Guard.working.Store(false)
 		d.outbox.flush()
 	}
 }
