@@ -15,6 +15,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outside"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/machine"
@@ -41,6 +42,7 @@ type bench struct {
 	ran          []string
 	handler      func(sandbox.Host, *sandbox.Message) error // in place of the usual one
 	answers      []grid.Answer
+	instructions []outside.Instruction
 	sent         []grid.Message
 	toRegistry   []*control.Message
 	toGroups     []*control.Message
@@ -150,6 +152,11 @@ func (g *bench) apply(in machine.Inputs) {
 	}
 	for _, f := range out.Frames {
 		for r := wire.Read(f.Data[1:]); r.More(); {
+			if grid.FrameKind(f.Data[0]) == grid.FrameInstructions {
+				g.instructions = append(g.instructions, outside.Instruction{})
+				g.instructions[len(g.instructions)-1].Read(&r)
+				continue
+			}
 			g.answers = append(g.answers, grid.Answer{})
 			g.answers[len(g.answers)-1].Read(&r)
 		}

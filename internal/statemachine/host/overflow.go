@@ -38,7 +38,12 @@ func (h *Host) roomForOutcome(s *service, charge int) bool {
 func (h *Host) postOutcome(s *service, message []byte) {
 	var m grid.Message
 	_, behind := h.overflows[s.id]
-	if !behind && h.roomForOutcome(s, mailbox.Charge(message)) || m.Decode(message) != nil || !behind && len(m.Body) <= keptReplyBytes {
+	if !behind && h.roomForOutcome(s, mailbox.Charge(message)) || m.Decode(message) != nil {
+		h.post(s, message)
+		return
+	} else if isSignOfLife(&m) {
+		return
+	} else if !behind && len(m.Body) <= keptReplyBytes {
 		h.post(s, message)
 		return
 	}

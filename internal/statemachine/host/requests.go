@@ -15,6 +15,7 @@ import (
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/host/requests"
 	"meridian/internal/statemachine/host/routes"
+	"meridian/internal/storage/diskspace"
 )
 
 // A request to a web server is a call to grid.Outside, whose row shows it as a neighbour. So it is refused, charged, listed, moved and
@@ -89,7 +90,7 @@ func (h *Host) takeReport(to grid.ServiceID, fields []byte) {
 	if report.Decode(fields) != nil || !h.knows(to) {
 		return
 	}
-	if s := h.rows[to].service; s != nil && h.limits.SmallReplyBytes.Exceeded(len(report.Outcome)) && !h.roomForResponse(s, fields) {
+	if s := h.rows[to].service; s != nil && h.limits.SmallReplyBytes.Exceeded(len(report.Outcome)) && (!h.roomForResponse(s, fields) || s.keepsEnoughBodies()) {
 		h.env.Note("response left with its gateway")
 		return
 	}
@@ -103,6 +104,23 @@ func (h *Host) takeReport(to grid.ServiceID, fields []byte) {
 func (h *Host) roomForResponse(s *service, fields []byte) bool {
 	_, behind := h.overflows[s.id]
 	return !behind && (s.mail.OutcomeBytes() == 0 || s.partOf(h.waitingPool()).Admits(s.mail.ActiveBytes(), mailbox.Charge(fields)))
+}
+
+// keepsEnoughBodies reports whether the service has outcomes that await a retry, and no room for more.
+func (s *service) keepsEnoughBodies() bool {
+	if s.retries.Len() == 0 {
+		return false
+	}
+	h := s.shard.host
+	s.tenant.countKept() // the last round's count is not saved
+	return h.limits.StoredBytes.Exceeded(s.heldBytes()) || s.keepsTooMuch(s.tenant.kept) || !h.disk.usage().Allows(diskspace.Write)
+}
+
+// isSignOfLife reports whether a message only says that a gateway is still working. Those keep coming while a service can't run, so they
+// are dropped if they have no room. At worst a request is then sent again, or Lost.
+func isSignOfLife(m *grid.Message) bool {
+	var report outside.Report
+	return m.From == grid.Outside && m.Number != 0 && m.Status != grid.Lost && report.Decode(m.Body) == nil && report.News == outside.Working
 }
 
 // fromOutside reports whether a message is a report or part of a review, which have a sender that no group knows.
