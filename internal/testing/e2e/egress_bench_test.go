@@ -28,7 +28,7 @@ func BenchmarkRequests(b *testing.B) {
 	for _, c := range []struct {
 		replicas, rate int
 		words          string // "once" is for the service; with "moves" the busiest services change groups, and with "kill" the leader dies
-	}{{3, 2_000, ""}, {7, 10_000, ""}, {7, 30_000, ""}, {7, 2_000, "once"}, {7, 10_000, "moves"}, {7, 10_000, "kill"}} {
+	}{{7, 10_000, ""}, {3, 10_000, ""}, {3, 2_000, "once"}, {3, 2_000, "moves"}, {3, 2_000, "kill"}} {
 		b.Run(strings.TrimSpace(fmt.Sprintf("%d replicas %d a second %s", c.replicas, c.rate, c.words)), func(b *testing.B) {
 			if b.N > 1 { // the first run of one is only the framework's trial
 				benchmarkRequests(b, c.replicas, c.rate, c.words)

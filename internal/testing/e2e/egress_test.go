@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
+	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/testing/rustbuild"
 	"meridian/internal/testing/slow"
 )
@@ -289,4 +291,22 @@ func TestARevivedServiceSendsItsOpenRequestsAgainOnceItIsResumed(t *testing.T) {
 	site.release()
 	u.run("revive 1 backups --yes --resume")
 	u.expectOutcomes(site, "own", "revived", "lost 0  the request has come from a backup")
+}
+
+func TestOpenRequestsOutliveARolloutAcrossFormats(t *testing.T) {
+	slow.Only(t)
+	next, site, u := gridtest.Successor(t), newWebsite(t, httptest.NewServer), newFetchersUser(t, "--groups 1 --replicas 3")
+	u.run("deploy ./fetcher --address own")
+	u.run("egress allow %s", site.host)
+	u.setSecret("--for " + site.host)
+	u.startHeld(site, "own", "rolled")
+	if said, err := exec.CommandContext(u.Context(), next, "rollout", "--dir", u.gridDir()).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	site.release()
+	u.waitUntil("both have their outcomes", func() bool { return strings.Count(u.fetch("own", "list", ""), "\n") == 2 })
+	u.contains(u.fetch("own", "list", ""), "rolled replied 200", "rolled-once lost")
+	if u.contains(u.fetch("own", "wait", "later %s/secret secret", site.URL), "replied 418 texttrue"); site.seen(u, "rolled") < 2 || site.seen(u, "rolled-once") != 1 {
+		t.Errorf("the server has seen %v", site.keys)
+	}
 }
