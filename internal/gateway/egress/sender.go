@@ -31,6 +31,7 @@ import (
 type Router interface {
 	Self() grid.NodeID
 	OnInstructions(func(from grid.GroupID, instructions []byte))
+	OnRegained(func(grid.GroupID))
 	Post(to grid.GroupID, head, rest []byte)
 	FindRows(addresses []string, fromRegistry bool, done func(map[string]*control.Row))
 	Ask(of grid.GroupID, q *control.Question, timeout time.Duration, done func(*control.Report, error))
@@ -87,7 +88,19 @@ func New(cfg Config, w world.World) *Sender {
 	s := &Sender{cfg: cfg, limits: &cfg.Limits.Sender, world: w, lane: w.NewLane("egress", world.Brief), jobs: map[outside.Key]*job{}, tenants: map[string]*tenant{}}
 	s.owners.proven = map[origin]bool{}
 	cfg.Router.OnInstructions(func(from grid.GroupID, instructions []byte) { s.do(func() { s.obey(from, instructions) }) })
+	cfg.Router.OnRegained(func(group grid.GroupID) { s.do(func() { s.speakAgain(group) }) })
 	return s
+}
+
+// speakAgain repeats what a group has yet to answer.
+func (s *Sender) speakAgain(group grid.GroupID) {
+	for _, j := range s.ordered {
+		if j.group == group && j.state == reporting {
+			s.report(j)
+		} else if j.group == group && j.state == claiming {
+			s.say(j, outside.Working, nil)
+		}
+	}
 }
 
 func (s *Sender) do(f func()) { s.lane.Do(func() { s.run(f) }) }

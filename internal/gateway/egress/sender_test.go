@@ -20,6 +20,7 @@ type rig struct {
 	*simworld.Universe
 	sender   *Sender
 	instruct func(grid.GroupID, []byte)
+	regained func(grid.GroupID)
 	hosts    []string
 	version  uint64
 	silent   bool // the registry is
@@ -42,6 +43,7 @@ func newRig(hosts ...string) *rig {
 
 func (r *rig) Self() grid.NodeID                           { return grid.NodeID{Group: grid.Gateways} }
 func (r *rig) OnInstructions(f func(grid.GroupID, []byte)) { r.instruct = f }
+func (r *rig) OnRegained(f func(grid.GroupID))             { r.regained = f }
 
 func (r *rig) Post(_ grid.GroupID, head, rest []byte) {
 	var report outside.Report
@@ -148,6 +150,17 @@ func TestResponsesThatAreNotTakenHoldUpOnlyTheirTenant(t *testing.T) {
 	r.acks = true
 	r.pass(2 * time.Second)
 	r.expect(t, 1000, outside.Answered, "")
+}
+
+func TestANewLeaderIsToldAtOnceWhatTheOldOneHasNotAcknowledged(t *testing.T) {
+	r := newRig("fine:80")
+	r.acks = false
+	number := r.offer("acme", "fine:80", 1)
+	r.pass(10 * time.Millisecond)
+	clear(r.reports)
+	r.regained(0)
+	r.pass(time.Millisecond)
+	r.expect(t, number, outside.Answered, "")
 }
 
 func TestAGroupIsBelievedOnlyAboutItsOwnServices(t *testing.T) {

@@ -12,6 +12,9 @@ func (r *Router) OnInstructions(f func(from grid.GroupID, instructions []byte)) 
 	r.do(func() { r.instructed = f })
 }
 
+// OnRegained names a function that is told of a group's new leader or path: what was posted before may be lost. It must not block.
+func (r *Router) OnRegained(f func(grid.GroupID)) { r.do(func() { r.regained = f }) }
+
 // takeInstructions ignores a group that may have been retired. Its services may have heirs, and it must send no request for them.
 func (r *Router) takeInstructions(g *group, content []byte) {
 	if r.tracker.endPause(g); r.instructed != nil && !g.barred && g.id != grid.Registry {

@@ -69,6 +69,7 @@ type Router struct {
 	querier  *querier
 
 	standIn           func(*control.Question) *control.Report
+	regained          func(grid.GroupID)
 	instructed        func(from grid.GroupID, instructions []byte)
 	ticking, flushing bool
 }
@@ -281,7 +282,9 @@ func (r *Router) warnGateways(kind grid.FrameKind, tenant string) {
 // resend sends all of a group's unanswered work again.
 func (r *Router) resend(g *group) {
 	r.tracker.resend(g)
-	r.asker.resend(g)
+	if r.asker.resend(g); r.regained != nil {
+		r.regained(g.id)
+	}
 }
 
 // Stats counts what a router has done since it began.
