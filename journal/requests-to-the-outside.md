@@ -43,3 +43,27 @@ A group's word on whose request it offers is checked against the service's row, 
 
 It sends a request again by itself if a connection that was used before breaks, and the request has an `Idempotency-Key` or is a GET. Leaving out `GetBody` stops that only if there is a body.
 So a request that is `AtMostOnce` gets a connection of its own, which also spares it the doubt of a server that has just closed an idle one. HTTP/2 is off, so that a request which floods shares its connection with none.
+
+## Figures
+
+`BenchmarkRequests`, on four cores of a busy machine, which the client, the server, the gateway and three groups of three all shared. A request's wait is that of a call which replies with the response, so two calls' wait is its least.
+Every answer was right, and the server saw no request twice. It has not been run on a quiet machine, or with groups of seven.
+
+| | a call: p50, p99 | a request: p50, p99 |
+|---|---|---|
+| 10,000 a second, three runs | 4.1, 19 ms; 5.0, 14 ms; 6.3, 274 ms | 9.3, 41 ms; 11.2, 27 ms; 13.9, 440 ms |
+| 2,000 a second, `AtMostOnce` | 2.4, 11 ms | 6.4, 28 ms |
+| 2,000 a second, while the ten busiest move five times | 2.8, 11 ms | 5.4, 18 ms, and at most 29 ms |
+
+At 10,000 a second a request took 2.2 times a call's wait, and the target was 2. The rest is the exchange with the server, on cores that were nearly full: 240 µs of CPU in the grid for each request, 97 of them in the gateway.
+An ordinary call costs the host what it did, as far as a busy machine can tell: 4.0 to 5.0 µs in `BenchmarkCalmCall`, and 4.3 to 5.2 before.
+
+**A killed leader.** In one run the longest request took 712 ms, and the longest call 93. A response that had gone to the old leader waited for the gateway's next word, so the gateway now repeats it as soon as it hears of a new one.
+In three runs after that, the longest took 151 ms, 2.3 s and 3.2 s. Those two are as long as an offer takes that the old leader had not sent: it waits for two reviews. That is what stands in the way.
+A group knows when it has had an election, so it could then ask the gateways which requests they hold.
+
+## Wrong guesses
+
+- That a gateway's signs of life are too small to count. Like small outcomes they always had room, but there is no end to them: 50 rounds for 1,000 requests put 3.9 MB into a pool of 1 MiB. Now they are dropped when the mailbox is full.
+- That failed outcomes are bounded as calls' are. A callee is told to send no more large replies, and a server can't be. Such responses now stay with their gateway.
+- That a tenant's share of the gateway is enough. Its host that hung took all of that, and its other hosts were declined. Each allowed host now has a reserve.
