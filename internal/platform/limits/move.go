@@ -115,7 +115,7 @@ type Transfer struct {
 	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
 	RereadPause Count `default:"4" draw:"1.."`
 	// ReadBackBytes is the size up to which a copy is verified by reading all of it, which costs no more than keeping it as it was fetched.
-	ReadBackBytes DiskBytes `default:"256KiB" draw:"1B.."`
+	ReadBackBytes DiskBytes `default:"128KiB" draw:"1B.."`
 	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A smaller one is read back after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
 }

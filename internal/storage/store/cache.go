@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"iter"
 	"unsafe"
+
+	"meridian/internal/platform/prefetch"
 )
 
 const (
@@ -38,6 +40,9 @@ type cache struct {
 	recount      uint32      // how often Store.Recount has been called
 	sweeps       Ticket
 	retired      []int // swept chunks that the checkpoint may still be reading
+
+	filling   bool // it is an ingest's, and no key is looked for yet: see warm.go
+	unindexed int  // records so far
 
 	last      place // that was found; a handler tends to read a key and then write it
 	vacancies vacancies
@@ -234,11 +239,14 @@ func (c *cache) replaceIn(q *chunkQueue, old place, sp SpaceID, key, value []byt
 	*r = record{space: sp, size: uint32(size), keyLen: uint32(len(key)), valueLen: uint32(len(value))}
 	copy(r.key(), key)
 	copy(r.value(), value)
-	if old.record == nil {
-		c.index.of(old.hash).insert(old.hash, a)
-	} else {
+	switch {
+	case old.record != nil:
 		c.kill(old.record)
 		c.index.of(old.hash).move(old.hash, old.address, a)
+	case c.filling:
+		c.unindexed++
+	default:
+		c.index.of(old.hash).insert(old.hash, a)
 	}
 	return place{r, a, old.hash}
 }
@@ -361,6 +369,7 @@ func (c *cache) thaw() {
 // It asks for their cells there, several at a time.
 func (c *cache) placesOf(number int, to *cache) iter.Seq[place] {
 	return func(yield func(place) bool) {
+		const recordsAhead = 12
 		var places [FetchKeys]place
 		for offset, used := 0, c.chunks[number].used; offset < used; {
 			next := places[:0]
@@ -370,6 +379,9 @@ func (c *cache) placesOf(number int, to *cache) iter.Seq[place] {
 					p.hash = to.startProbe(p.space, p.key(), 0).hash
 				}
 				next, offset = append(next, p), offset+int(p.size)
+				if ahead := offset + recordsAhead*int(p.size); ahead+recordHeader <= used { // a chunk's records are often of one size
+					prefetch.Start(c.at(c.address(number, ahead)), uintptr(recordHeader+recordAlignment))
+				}
 			}
 			for _, p := range next {
 				if !yield(p) {

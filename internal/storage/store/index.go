@@ -2,6 +2,7 @@ package store
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"unsafe"
 )
 
@@ -84,6 +85,16 @@ func (x *shard) insert(hash uint32, a address) {
 		x.resize(x.shift - 1)
 	}
 	x.cells[x.position(hash, 0)] = cell{hash, a}
+}
+
+// reserve makes room at once for so many more records.
+func (x *index) reserve(records int) {
+	for i := range x.shards {
+		s := &x.shards[i]
+		if shift := uint(32 - bits.Len(uint((s.count+records/len(x.shards))/5*8))); shift < s.shift {
+			s.resize(shift)
+		}
+	}
 }
 
 func (x *shard) resize(shift uint) {

@@ -291,7 +291,8 @@ func (in *Ingest) add(page Page, until uint64) error {
 	if err := in.allowed(); err != nil {
 		return err
 	}
-	p := in.progress.After(page, until)
+	after := in.progress.After(page, until)
+	p := after // with its sum, once it is written
 	if p.HasSum && in.progress.Since != 0 && len(page.Pairs) > 0 {
 		var err error
 		if page.Pairs, err = in.withoutReplaced(page); err != nil {
@@ -310,7 +311,7 @@ func (in *Ingest) add(page Page, until uint64) error {
 	if in.cache == nil {
 		write()
 	} else {
-		in.store.beside(write, func() { in.cachePage(page.Pairs) })
+		in.store.beside(write, func() { in.cachePage(page.Pairs, after) })
 	}
 	if err == nil && in.whole {
 		err = in.tally.reach(p.Next)

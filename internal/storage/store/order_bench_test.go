@@ -12,7 +12,7 @@ import (
 
 // BenchmarkOrder times both ends of an order of one-round copies, without the network. The source has a few checkpoints that it has yet to compact.
 func BenchmarkOrder(b *testing.B) {
-	for _, shape := range []struct{ copies, stateBytes, valueBytes int }{{120, 1600 << 10, 384}, {4, 24 << 20, 48}, {6, 30 << 20, 2048}} {
+	for _, shape := range []struct{ copies, stateBytes, valueBytes int }{{500, 200 << 10, 384}, {120, 1600 << 10, 384}, {4, 24 << 20, 48}, {6, 30 << 20, 2048}} {
 		b.Run(fmt.Sprintf("%dx%dKiB/%dB", shape.copies, shape.stateBytes>>10, shape.valueBytes), func(b *testing.B) {
 			source, err := Open(vfs.Default, b.TempDir(), Options{CacheBytes: 512 << 20})
 			must(b, err)

@@ -66,6 +66,9 @@ func AppendPair(page, key, value []byte) []byte { return AppendChange(page, key,
 
 // AppendChange encodes that a key has been given a value, or has been deleted.
 func AppendChange(b, key, value []byte, present bool) []byte {
+	if present && len(key)|len(value) < 0x80 {
+		return append(append(append(b, byte(len(key)), byte(len(value))), key...), value...)
+	}
 	b = binary.AppendUvarint(b, uint64(len(key)))
 	if !present {
 		return append(binary.AppendUvarint(b, deletion), key...)
@@ -112,6 +115,11 @@ func EachChange(changes []byte, visit func(key, value []byte, present bool) erro
 
 // cutPair returns a nil value for a deletion, and for nothing else.
 func cutPair(page []byte) (key, value, rest []byte, ok bool) {
+	if len(page) > 2 && page[0]|page[1] < 0x80 {
+		if split, end := 2+int(page[0]), 2+int(page[0])+int(page[1]); end <= len(page) {
+			return page[2:split:split], page[split:end:end], page[end:], true
+		}
+	}
 	keyLen, n := binary.Uvarint(page)
 	if n <= 0 {
 		return nil, nil, nil, false

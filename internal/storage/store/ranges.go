@@ -119,6 +119,9 @@ type stretch struct {
 func (s *stretch) endsTable(t *table, key []byte) bool {
 	prefix := key[:min(len(key), dataPrefixBytes+1)]
 	same, empty := bytes.Equal(prefix, s.prefix), t.path == ""
+	if same && !empty && !s.shares {
+		return false
+	}
 	ends := !empty && t.bytes-s.start >= longStretchBytes && (s.shares || !same)
 	if empty || ends {
 		s.start, s.shares = 0, false

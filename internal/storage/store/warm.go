@@ -32,7 +32,7 @@ const (
 func (in *Ingest) Warm(caching Caching) {
 	if in.caching = caching; in.cache == nil && !in.whole && caching != CacheNothing {
 		in.cache = newCache(in.room)
-		in.cache.warming = true
+		in.cache.warming, in.cache.filling = true, in.progress.Since == 0
 	}
 }
 
@@ -42,16 +42,48 @@ func (in *Ingest) withinStagedShare(bytes int64) bool {
 	return in.caching != CacheHotKeys || bytes < share || bytes < 2*share && in.progress.Since != 0
 }
 
-// cachePage keeps the ingest's cache in step with a page that it is writing to the disk.
-func (in *Ingest) cachePage(pairs []byte) {
-	if in.progress.Since == 0 && !in.mayCacheValues() && !in.mayCacheSummaries() {
-		return // in the first round no key comes twice, so there is nothing to correct either
+// cachePage keeps the ingest's cache in step with a page that it is writing to the disk. In the first round no key comes twice,
+// so its records are only appended. They are indexed once their number is known, by the cache that is to keep them.
+func (in *Ingest) cachePage(pairs []byte, after Progress) {
+	c, turns := in.cache, in.store.newTurns()
+	if in.progress.Since != 0 {
+		c.endFilling(&turns)
+		c.findEach(in.space, pairs, func(p place, key, value []byte) {
+			in.cacheChange(p, key, value, value != nil)
+			turns.count()
+		})
+		return
 	}
-	turns := in.store.newTurns()
-	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) {
-		in.cacheChange(p, key, value, value != nil)
+	for in.mayCacheValues() || in.mayCacheSummaries() {
+		key, value, rest, ok := cutPair(pairs)
+		if pairs = rest; !ok {
+			break
+		}
+		in.cacheChange(place{}, key, value, value != nil)
 		turns.count()
-	})
+	}
+	if after.Next == nil && !(after.Done && c.isSmall()) {
+		c.endFilling(&turns)
+	}
+}
+
+func (c *cache) endFilling(turns *turns) {
+	if !c.filling {
+		return
+	}
+	c.index.reserve(c.unindexed)
+	c.filling, c.unindexed = false, 0
+	for number := range c.chunks {
+		c.indexChunk(number)
+		turns.yield()
+	}
+}
+
+// indexChunk is for a chunk none of whose keys the index has.
+func (c *cache) indexChunk(number int) {
+	for p := range c.recordsOf(number) {
+		c.index.of(p.hash).insert(p.hash, p.address)
+	}
 }
 
 // mayCacheValues goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All
@@ -141,7 +173,7 @@ func (s *Store) Adopt(sp SpaceID) {
 	if c == nil {
 		return
 	}
-	if c.index.len() <= mergedKeys && c.values.bytes <= s.room.budget/mergedShare {
+	if c.isSmall() {
 		s.partOf(sp).cache.merge(c)
 		return
 	}
@@ -152,22 +184,32 @@ func (s *Store) Adopt(sp SpaceID) {
 }
 
 // A part has a fixed cost in memory, and in each entry. So a cache with at most so many keys, and at most this share of
-// the budget, is copied into the common part instead. That takes about a millisecond.
+// the budget, joins the common part instead. That takes under half a millisecond.
 const (
 	mergedKeys  = 8 << 10
 	mergedShare = 128
 )
 
-// merge takes the records of a cache that has none of this one's spaces, and closes it.
+func (c *cache) isSmall() bool {
+	return c.index.len()+c.unindexed <= mergedKeys && c.values.bytes <= c.room.budget/mergedShare
+}
+
+// merge takes the records of a cache that has none of this one's spaces, and closes it. Full chunks only change their owner.
 func (c *cache) merge(other *cache) {
-	for number := range other.chunks {
-		for p := range other.placesOf(number, c) {
-			if vacant := (place{hash: p.hash}); p.dead {
-				continue
-			} else if p.kind == summary {
-				c.addSummary(vacant, p.space, p.key(), p.value(), p.digest)
-			} else {
-				c.replace(vacant, p.space, p.key(), p.value()).absent = p.absent
+	c.summaryBytes += other.summaryBytes
+	for _, q := range [...]struct{ from, to *chunkQueue }{{&other.values, &c.values}, {&other.summaries, &c.summaries}} {
+		for len(q.from.full) > 0 {
+			taken := &other.chunks[other.takeOldest(q.from)]
+			number := c.add(*taken)
+			c.enqueue(q.to, number)
+			c.count(q.to, len(taken.memory))
+			c.indexChunk(number)
+			*taken = chunk{}
+		}
+		for p := range other.placesOf(q.from.tail, c) {
+			if !p.dead {
+				moved := c.replaceIn(q.to, place{hash: p.hash}, p.space, p.key(), p.value())
+				moved.absent, moved.kind, moved.digest = p.absent, p.kind, p.digest
 			}
 		}
 	}
