@@ -12,6 +12,8 @@ const (
 	leastLeftoverBytes = 64 << 10
 	leftoversAtOnce    = 32
 	maxLeftovers       = 1 << 16
+	// While compactions wait for moves, so do leftovers that can take no more than this part of the disk's spare space.
+	leftoverShare = 8
 )
 
 // leftovers are the dropped spaces that were too small to be cut out at once. Compactions find them in a store that is busy, but
@@ -36,6 +38,12 @@ func (l *leftovers) take() (sp SpaceID, ok bool) {
 		sp, l.spaces = l.spaces[0], l.spaces[1:]
 	}
 	return sp, ok
+}
+
+func (l *leftovers) mostBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int64(len(l.spaces)) * exciseBytes
 }
 
 // reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
@@ -69,6 +77,9 @@ func (s *Store) FreeLeftovers() {
 		return
 	}
 	defer s.leave()
+	if s.compactions.isPostponed() && s.leftovers.mostBytes() < s.SpareBytes()/leftoverShare {
+		return
+	}
 	for range leftoversAtOnce {
 		if !s.scheduler.isFree() && !s.compactions.keepsSlot() {
 			return

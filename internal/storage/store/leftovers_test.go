@@ -34,3 +34,21 @@ func TestManySmallDropsReturnTheDisk(t *testing.T) {
 		t.Errorf("the space that was kept has %d pairs of %d", got, pairs)
 	}
 }
+
+func TestSmallDropsWaitWhileServicesMove(t *testing.T) {
+	s, err := Open(vfs.NewMem(), "store", Options{})
+	must(t, err)
+	defer s.Close()
+	s.SetMoving(true)
+	s.Set(1, []byte("k"), make([]byte, exciseBytes/2))
+	checkpoint(t, s, 1)
+	s.leftovers.add(1)
+	if s.FreeLeftovers(); len(s.leftovers.spaces) != 1 {
+		t.Error("a space was cut out during a move")
+	}
+	s.SetMoving(false)
+	s.RetryCompactions()
+	for ; len(s.leftovers.spaces) > 0; time.Sleep(time.Millisecond) {
+		s.FreeLeftovers()
+	}
+}

@@ -288,6 +288,12 @@ func (g *compactionGate) noteDepth(sublevels int32) {
 	g.behind.Store(sublevels >= max(g.excused, dueSublevels)+dueSublevels)
 }
 
+func (g *compactionGate) isPostponed() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.postponed
+}
+
 func (g *compactionGate) postpone(postponed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
