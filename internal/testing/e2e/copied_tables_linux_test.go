@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian/internal/node/localgrid"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/loopdisk"
 )
 
@@ -68,8 +69,8 @@ func TestCopiesOfOneTableAndOfSeveralSurvivePowerCuts(t *testing.T) {
 			u.gather(addresses, to)
 		} else {
 			u.waitUntil("the destination has "+sign, func() bool {
-				found, _ := filepath.Glob(filepath.Join(g.Nodes()[0].DataDir(), "..", "..", fmt.Sprint(to, "-0"), "data", "state", sign))
-				return len(found) > 0
+				found, _ := filepath.Glob(filepath.Join(g.Group(grid.GroupID(to))[0].DataDir(), "state", sign))
+				return len(found) > 0 || decoded[struct{ Group int }](u, "where h3").Group == to // a slow test may miss the moment
 			})
 		}
 		u.fault("pause", "0", "1", "registry")
