@@ -54,6 +54,8 @@ type Delta struct {
 	runs     []run
 	changes  *merger // of those, or nil
 	pairs    *merger // of the snapshot
+	before   []run   // the history's last step before those runs
+	earlier  *merger // of that
 	next     []byte  // the key up to which both have been read
 }
 
@@ -65,6 +67,7 @@ func (p *Snapshot) Delta(since uint64, spared []SpaceID) (d *Delta, err error) {
 		if d.runs, err = p.store.changesBetween(since, p.index); err != nil {
 			return nil, err
 		}
+		d.before, _ = p.store.changesBetween(since-1, since) // it only saves time
 	}
 	if d.totals, err = p.Totals(); err != nil {
 		return nil, err
@@ -96,6 +99,7 @@ func (d *Delta) closeMergers() {
 	if d.changes != nil {
 		d.changes.close()
 		d.pairs.close()
+		d.earlier.close()
 		d.changes = nil
 	}
 }
@@ -118,6 +122,7 @@ func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) 
 	if goesOn := d.changes != nil && len(from) > 0 && bytes.Equal(from, d.next); !goesOn {
 		d.closeMergers()
 		d.changes, d.pairs = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange), d.snapshot.newMerger()
+		d.earlier = d.snapshot.store.newMerger(d.snapshot.store.fs, d.before, sharedRange)
 	}
 	p := deltaPage{from: maxKey(from, savedKey), end: sharedRange.End, maxBytes: maxBytes, outline: outline.Pairs}
 	if p.Index = d.snapshot.index; outline.Next != nil {
@@ -261,7 +266,7 @@ func (d *Delta) putChanges(p *deltaPage, sp SpaceID) error {
 			if !ok || order > 0 {
 				return true
 			}
-			if order < 0 {
+			if order < 0 && !d.hasHad(key, digest) {
 				value, present, err := d.pairs.get(key)
 				if s.failAsDamaged(err) != nil || !bytes.Equal(digest, digestOf(value, present)) && !p.put(key, value, present) {
 					return false
@@ -280,6 +285,17 @@ func (d *Delta) putChanges(p *deltaPage, sp SpaceID) error {
 		compareUpTo(keys.End)
 	}
 	return forgotten(err)
+}
+
+// hasHad reports whether a key that has not changed since the delta's start had a digest just before. Most keys of an outline were
+// written then, and that step's tables are far smaller than the state. Keys must be asked for in order.
+func (d *Delta) hasHad(key, digest []byte) bool {
+	value, present, err := d.earlier.get(key)
+	if err != nil {
+		d.earlier.close()
+		d.earlier = d.snapshot.store.newMerger(d.snapshot.store.fs, nil, sharedRange)
+	}
+	return present && bytes.Equal(digest, digestOf(value, true))
 }
 
 // digestOf is what an outline says of a key.
