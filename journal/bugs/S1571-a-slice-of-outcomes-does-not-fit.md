@@ -20,6 +20,9 @@ So the size of a slice was a wrong guess, and the change was not kept. Taking a 
 **With 270 calls** it depends on the seed: 5 of 60 stood still. So `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` failed after a change of the election timeout, and passed again after others that mended nothing here.
 In all five, the group that refused had 126 to 176 kB left, and was charged for about 880 kB of tables, of which 79 to 109 were live. All five drained once the disks gave that space back. On disks that do so from the start, all of 100 seeds drained.
 
+`TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed` passed by the same luck: at b4b881b5 it failed for 2 of 24 other seeds, and later for 3 of its own, whose refusing groups had 70 to 140 kB left.
+Its disks now give the space back too, and 96 of 96 seeds drain.
+
 **The test.** `TestTwoFullGroupsDrainThoughTheirDisksFreeNoOldTable`, in `sim`, is expected to fail.
 
 **Found by** the developer who fixed S29, in sweeps of its scenario.

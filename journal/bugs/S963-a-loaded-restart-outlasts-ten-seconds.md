@@ -44,5 +44,8 @@ In the same run, the twelve scenarios before it and three drills kept all of the
 
 **The test.** `TestABacklogEndsWithinTenSecondsThoughCommitsAreVerySlow` (`sim`) is expected to fail. The simulation has no shared cores, so it starves the groups with flushes of 200 ms.
 
+That test takes 16.7 s. With 200 ms of handlers in an entry it takes 13.2, with twelve entries waiting for their commits 14.0, and with both 6.7. Larger entries or streams' windows gain nothing.
+That was not kept: it would mend only the test's stand-in for a lack of CPU, and would put more work ahead of a move's messages.
+
 **Perhaps seen again** at c90e5c24, in `TestTheDrillsHold`, on 32 cores with a load of about 200. A group of three had a power cut and lost one disk, and took 19 s to be whole.
 Some 7 s after its restart, 13 probes were refused as `overloaded`. The run's logs were not kept, so the cause is not known. Four more runs at that load passed, as did four of 4810e2f4 beside them.

@@ -107,7 +107,10 @@ func TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(2); seed <= 25; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			scenarioWithSeed(t, seed, cramped(2, 3), func(s *simulation) { s.fillBetween(270) })
+			scenarioWithSeed(t, seed, cramped(2, 3), func(s *simulation) {
+				s.compactBelow(diskspace.Outcome)
+				s.fillBetween(270)
+			})
 		})
 	}
 }
