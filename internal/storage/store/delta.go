@@ -147,7 +147,9 @@ func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) 
 func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
 	p.putAll(it, savedRange)
 	sp, more := spaceOfKey(p.from) // even if it has no key left, it may have deletions
-	if !more && it.Error() == nil {
+	if more && it.Error() == nil {
+		firstSpace(it, spaceRange(sp).Start)
+	} else if !more && it.Error() == nil {
 		sp, more = firstSpace(it, maxKey(p.from, savedRange.End))
 	}
 	for more && p.Next == nil && bytes.Compare(heading(sp), p.end) < 0 {
@@ -209,15 +211,16 @@ func (p *deltaPage) outlined(from []byte) (key, value []byte, ok bool) {
 	}
 }
 
-// treat decides how a space is sent. It gives the same answer for each of the space's pages.
+// treat decides how a space is sent, with the iterator where firstSpace has left it: another seek would cost as much as the space's
+// changes. It gives the same answer for each of the space's pages.
 func (d *Delta) treat(it *pebble.Iterator, p *deltaPage, sp SpaceID) (treatment, error) {
 	if _, spared := slices.BinarySearch(d.spared, sp); spared {
 		return unchanged, nil
 	}
-	keys := spaceRange(sp)
-	if it.SetBounds(keys.Start, keys.End); it.First() && bytes.Equal(it.Key(), keys.Start) {
+	if it.Valid() && bytes.Equal(it.Key(), arrivalKey(sp)) {
 		return replacedByCopy, nil
 	}
+	holes := it.Valid() && bytes.Compare(it.Key(), dataRange(sp, nil).Start) < 0 // see hasHoles
 	key, claim, ok := p.outlined(heading(sp))
 	if it.Error() != nil || !ok || !bytes.Equal(key, heading(sp)) {
 		return replaced, nil
@@ -226,7 +229,7 @@ func (d *Delta) treat(it *pebble.Iterator, p *deltaPage, sp SpaceID) (treatment,
 	switch peerHasTotal := len(claim) > 0; {
 	case peerHasTotal && hasTotal && decodeSum(claim) == total:
 		return unchanged, nil
-	case peerHasTotal && hasTotal && d.patches && !hasHoles(it, sp): // a merge doesn't see the deletions of ranges
+	case peerHasTotal && hasTotal && d.patches && !holes: // a merge doesn't see the deletions of ranges
 		return patched, nil
 	case !peerHasTotal && !hasTotal && d.patches && !p.inside(sp):
 		if touched, err := d.changes.touches(sp); err != nil || !touched {
