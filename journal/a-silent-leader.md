@@ -74,3 +74,5 @@ Gateways and streams add next to nothing: a new leader announces itself.
 | The registry always makes the promise | An idle grid would wake seven processes 33 times a second. |
 | It does so after five ticks of work, as others do | An order's first freeze comes within 50 ms. |
 | **Any entry makes it promise for 600 ms, and it is believed at once** | Chosen. Its idle heartbeats, and its followers' ticks, have shown how punctual it is. A new leader still has 300 ms for 8 s. |
+
+Two grids of four groups then ran side by side on four cores for 70 s, with four moves a second, and 100 busy loops for 2 s in each 15. Neither 4810e2f4 nor this build had a change of leader, in the registry or elsewhere.

@@ -94,6 +94,8 @@ One that was behind the leader's log, or had missed a copy that nobody kept, dro
 A state of under 16 MiB is still dropped at once. So is any after a failed delta, after 6 s without an offer, or after three deltas that each left it stuck again.
 The history may now be as large as the state, so with gigabytes it covers its 35 s too.
 
+With 640 MiB in four services, and 20 s of absence in which the log grew by about 480 MiB, a follower was level 1.3 s after its start, with 65 MiB. At b4b881b5 it dropped its state, and took 3.0 s. Each is one run, on a shared machine.
+
 ## Amid moves
 
 A follower that waited at a takeover didn't ask, and amid moves one that is behind nearly always does. Now it asks if it gets from one takeover to the next, and has fetched little that the delta would bring again.
@@ -111,9 +113,19 @@ On [the full grid](where-the-time-goes.md) a starved follower was in a delta whe
 
 Nothing helps a group that needs a follower which is too slow for its load: a majority must run each entry.
 
+## The sender is the limit
+
+A busy sender has about a third of a core to spare, and with three of seven away every commit waits for it. 33 MiB cost it 0.38 s, which was 1.1 of the 1.9 s after which a follower was level. These are from single profiles:
+
+| | before | after |
+|---|---|---|
+| The outline's keys are first sought in the history's step before the delta, and not all over the state | 0.27 s, with the merge | 0.13 s |
+| One seek for each space, where there were three | 0.18 s | not profiled |
+
+To skip the lookups for services' own keys would need a second attempt for every service that keeps a queue.
+
 ## What is left
 
-- **The sender is the limit.** 33 MiB cost it 0.38 s, and it has a third of a core, so that is 1.1 of the 1.9 s after which a follower was level. Of those, 0.15 s look up the outline's keys, 0.12 s merge, and 0.08 s seek for each space.
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
 - `replica/readahead.go` stays, since it throws no half-fetched copy away. `transfer/catchup.go` stays for a state that is damaged or gone. `replica/catchup.go` stays for the replays that are left: on a low disk, and beside a backup or an export.
 - After more than 35 s away, each service that has changed is sent whole.
