@@ -120,4 +120,3 @@ because what a seed does changes with the code.
 | a wide seed | A service with no memory for an early call answered `gap`, though it had no record of the session. Its client went on resending. | It answers `unknown_session` if the client has had an outcome of that session. | `host`: `TestACallThatCannotWaitIsToldThatItsSessionIsUnknown` |
 | seed 33 | A replica that was about to compile a module ran an entry that dropped it. Its tasks change only with the commit, so it took the missing code for damage, and stopped. | The loader asks the state, and not the tasks. | `sim`: `TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted` |
 | wide seed 940092 | A revived service took the present time, though clocks had been ahead and its data had later ones. | It takes its time from the backup, if that is later. | `sim`: `TestARevivedServicesTimeIsNotBehindItsData` |
-| `drain-small`, on real processes | A source's replica diverged. Whether a service went through the log, and so had to wait for room on its stream, was judged by its sum before its records were written back. That differs between replicas. | The records are written back first. | `host`: `TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint` |

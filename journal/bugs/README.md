@@ -17,6 +17,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## A result depended on the machine, the build or a trial run
 
+- [L2500](L2500-a-service-was-weighed-before-it-was-saved.md): a leaving service was weighed before its records were written, and a replica diverged.
 - [miscompiles](../miscompiles.md): the engine compiled ordinary code wrongly, and all replicas agreed on the result.
 - [a-wrong-build](../a-wrong-build.md): a group whose replicas all computed other results than their log records.
 - [L4](L4-builds-with-other-formats.md): builds that differed in the format of entries mixed, and then neither could start the group.

@@ -46,7 +46,7 @@ func (e *sourceEnd) endFreezes(registryAnswered bool) {
 		}
 		if d.state == movestate.Frozen && registryAnswered {
 			d.state.Enter(movestate.Sealed)
-			seal := &control.Changes{Move: uint64(d.move), Through: e.env.Index, Seal: e.describe(d.service.sum), RecordBytes: int64(d.service.account.Total())}
+			seal := &control.Changes{Move: uint64(d.move), Through: e.env.Index, Seal: e.describe(d.service.savedSum()), RecordBytes: int64(d.service.account.Total())}
 			e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: seal}})
 		}
 	}

@@ -18,13 +18,15 @@ import (
 const pairBytes = 64
 
 // weight is the work of moving the service through the logs, in bytes.
-func (s *service) weight() int64 { return s.sum.Bytes + pairBytes*s.sum.Keys }
+func (s *service) weight() int64 {
+	sum := s.savedSum()
+	return sum.Bytes + pairBytes*sum.Keys
+}
 
 // goesInLog reports whether the move would go through the logs if its mirror started now. Only a copy can keep to a rate, so
 // a move that has one does so only if it is no more than a batch.
 func (e *sourceEnd) goesInLog(d *departure) bool {
-	d.service.save() // until then its sum depends on when this replica last did
-	keepsToRate := d.throttled && e.limits.BatchBytes.Exceeded(int(d.service.sum.Bytes))
+	keepsToRate := d.throttled && e.limits.BatchBytes.Exceeded(int(d.service.savedSum().Bytes))
 	return !d.offer.InRounds && !keepsToRate && !e.limits.SmallBytes.Exceeded(d.service.weight())
 }
 
@@ -34,12 +36,12 @@ func (o Offer) wentInLog() bool { return !o.InRounds && o.Mirrored == 0 }
 // sendWhole sends all of a service's pairs, as the first batch of its mirror. A drain passes hundreds of MiB a second through
 // here, so it makes no garbage.
 func (e *sourceEnd) sendWhole(d *departure) {
-	s, pairs := d.service, e.pairs[:0]
+	s, sum, pairs := d.service, d.service.savedSum(), e.pairs[:0]
 	e.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
 		pairs = store.AppendChange(pairs, key, value, true)
 		return true
 	})
-	batch := &control.Changes{Move: uint64(d.move), Pairs: pairs, Through: e.env.Index, Digest: s.sum.Digest, Bytes: s.sum.Bytes, Keys: s.sum.Keys}
+	batch := &control.Changes{Move: uint64(d.move), Pairs: pairs, Through: e.env.Index, Digest: sum.Digest, Bytes: sum.Bytes, Keys: sum.Keys}
 	e.pairs, e.encoded = pairs, control.Append(append(e.encoded[:0], byte(grid.KindControl)), &control.Message{Kind: &control.Message_Changes{Changes: batch}})
 	e.sendBatch(d, e.encoded)
 }

@@ -104,24 +104,26 @@ func TestAnEntryWithASealRunsNoHandlersUnlessOneHasJustBeenSpared(t *testing.T) 
 	g.expect(g.ran, "[a:1 a:2]")
 }
 
-// A replica that had just written a checkpoint let a service wait for room on the stream, while the others started its mirror.
-func TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint(t *testing.T) {
-	goesInLog := func(smallBytes int64, checkpoint bool) (goes bool, weight int64) {
+// L2500. One twin writes a checkpoint just before it is asked to start a mirror, while another service crowds the stream.
+func TestTwinsAgreeOnWhetherAServiceGoesThroughTheLog(t *testing.T) {
+	play := func(smallBytes int64, checkpoint bool) (g *bench) {
 		g, moves := newBench(t), defaults.Move
 		moves.SmallBytes.Set(smallBytes)
+		moves.WindowBytes.Set(8)
 		g.host.sourceEnd.limits = &moves
-		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
+		for _, id := range []grid.ServiceID{b, a} {
+			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: uint64(id), Service: uint32(id), Destination: 1}}}).Encode())
+		}
+		g.ready(b, control.Ready_NEAR)
 		if g.client(1, g.now, "set"); checkpoint {
 			g.host.Save()
 		}
-		return g.host.goesInLog(g.host.departures[1]), g.host.rows[a].service.weight()
+		g.ready(a, control.Ready_NEAR)
+		return g
 	}
-	_, weight := goesInLog(1, true)
-	for _, smallBytes := range []int64{weight - 1, weight} {
-		for _, checkpoint := range []bool{false, true} {
-			if goes, _ := goesInLog(smallBytes, checkpoint); goes != (smallBytes == weight) {
-				t.Errorf("with a weight of %d, a limit of %d, and a checkpoint: %v, it goes through the log: %v", weight, smallBytes, checkpoint, goes)
-			}
-		}
+	weight := play(1, true).host.rows[a].service.weight()
+	for smallBytes, want := range map[int64]movestate.Source{weight - 1: movestate.Mirroring, weight: movestate.Near} {
+		saved, unsaved := play(smallBytes, true), play(smallBytes, false)
+		saved.expect([]bool{saved.host.departures[1].state == want, saved.machine.StateHash() == unsaved.machine.StateHash()}, "[true true]")
 	}
 }

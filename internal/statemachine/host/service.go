@@ -255,6 +255,12 @@ func (s *service) save() {
 	}
 }
 
+// savedSum is the same on all replicas. The field is not, since they write a service's records back at moments of their own.
+func (s *service) savedSum() store.Sum {
+	s.save()
+	return s.sum
+}
+
 func (s *service) saveRecords() {
 	s.outgoing.Save()
 	s.incoming.Save()

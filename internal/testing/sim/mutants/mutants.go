@@ -194,8 +194,8 @@ var mutants = []mutant{
 	}}},
 	{"weigh-a-service-before-saving-it", []edit{{
 		"internal/statemachine/host/inlog.go",
-		"	d.service.save() //",
-		"	//",
+		"	sum := s.savedSum()\n",
+		"	sum := s.sum\n",
 	}}},
 	{"freeze-without-the-registrys-answer", []edit{{
 		"internal/replica/freezes.go",

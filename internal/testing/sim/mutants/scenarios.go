@@ -23,7 +23,7 @@ var scenarios = map[string]scenario{
 	"show-the-later-side-of-a-cut":           {simPackage, "TestAQueryWaitsForABackupsCut"},
 	"query-an-unmigrated-instance":           {simPackage, "TestAQueryHasAnInstanceMigrateFirst"},
 	"believe-the-sum-of-a-batch-in-the-log":  {"./internal/statemachine/host", "TestPairsThatDoNotAddUpEndAMoveThroughTheLog"},
-	"weigh-a-service-before-saving-it":       {"./internal/statemachine/host", "TestWhetherAServiceGoesThroughTheLogDoesNotDependOnTheLastCheckpoint"},
+	"weigh-a-service-before-saving-it":       {"./internal/statemachine/host", "TestTwinsAgreeOnWhetherAServiceGoesThroughTheLog"},
 	"freeze-without-the-registrys-answer":    {simPackage, "TestAServiceIsNotFrozenJustAfterTheRegistryWentDown"},
 	"let-the-last-batch-speak-for-its-entry": {"./internal/statemachine/host", "TestNoBatchReachesTheIndexOfItsSeal"},
 	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
