@@ -31,6 +31,7 @@ type oldGrid struct {
 	home, logs string
 	local      *localgrid.Grid
 	api        apiv1connect.GridClient
+	rollouts   int // that it has had
 }
 
 func startLastRelease(t *testing.T, flags string) *oldGrid {
@@ -139,6 +140,7 @@ func (g *oldGrid) waitUntil(what string, condition func() bool) {
 
 func (g *oldGrid) rollOut() {
 	g.Helper()
+	g.rollouts++
 	began := time.Now()
 	said := g.run(g.present, "rollout")
 	g.Logf("the rollout began at %s, and took %v:\n%s", began.Format(time.StampMilli), time.Since(began).Round(time.Millisecond), said)

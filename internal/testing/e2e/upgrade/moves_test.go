@@ -82,7 +82,10 @@ func (g *oldGrid) move(id uint64) *apiv1.Move {
 func (l *ledgers) finish(ids []uint64) {
 	for _, id := range ids {
 		move := l.letEnd(id)
-		for strings.Contains(move.AbortReason, "switch to another build") {
+		for aborts := 1; strings.Contains(move.AbortReason, "switch to another build"); aborts++ {
+			if aborts > l.rollouts {
+				l.Fatalf("%d rollouts have aborted this move %d times: %v", l.rollouts, aborts, move)
+			}
 			move = l.letEnd(l.orderedAgain(move))
 		}
 		here, there := move.Destination, move.Source

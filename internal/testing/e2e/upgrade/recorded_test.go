@@ -41,6 +41,7 @@ func TestRecordedDisksOpen(t *testing.T) {
 		if formats.TooOld(r.formats()) {
 			g.wantTooOld()
 			g.run(buildOf(t, pinned(t, releasePin)), "rollout")
+			g.rollouts++
 		}
 		if g.release == g.present {
 			g.run(g.present, "up --detach")
