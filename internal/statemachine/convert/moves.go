@@ -57,7 +57,7 @@ func (h *hostState) readMoves(r *wire.Reader) {
 	}
 	for range r.Count() {
 		move := r.Uint()
-		h.OldCopies[move] = &layout.OldCopy{Space: r.Uint(), Offer: readOffer(r), FreeAt: int64(r.Uint())}
+		h.OldCopies[move] = &layout.OldCopy{Space: r.Uint(), Offer: asCopy(readOffer(r)), FreeAt: int64(r.Uint())}
 	}
 }
 
@@ -66,11 +66,23 @@ func readOffer(r *wire.Reader) *layout.Offer {
 }
 
 func readDeparture(r *wire.Reader) *layout.Departure {
-	return &layout.Departure{
+	d := &layout.Departure{
 		Move: readMove(r), Service: uint32(r.Uint()), Destination: uint32(r.Uint()), State: readState(r, sourceStates), Since: int64(r.Uint()),
 		Paused: r.Bool(), Offer: readOffer(r), Credit: r.Int(), Slowed: r.Bool(), SentBytes: int64(r.Uint()), ReportAt: int64(r.Uint()),
 		Unacked: int64(r.Uint()), Mark: r.Uint(), MirroredAt: int64(r.Uint()), Copied: readList(r), Mirror: readMirror(r),
 	}
+	if d.Mirror != nil {
+		asCopy(d.Offer)
+	}
+	return d
+}
+
+// asCopy is for the offer of a move whose mirror has started. Even one that went through the log may be fetched: see readArrival.
+func asCopy(o *layout.Offer) *layout.Offer {
+	if !o.InRounds && o.Mirrored == 0 {
+		o.Mirrored = o.Since
+	}
+	return o
 }
 
 func readMirror(r *wire.Reader) *layout.Mirror {
