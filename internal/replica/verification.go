@@ -199,7 +199,7 @@ func sharing(peers []peerHashes, m entryHash) (n int) {
 func (r *Replica) release() {
 	g := &r.state.verification
 	g.gate.open(g.verified.index)
-	if r.state.inquiry.open && !r.state.restoring {
+	if (r.state.inquiry.open || len(r.state.tasks.Offers) > 0) && !r.state.restoring {
 		r.server.Confirm(g.verified.index)
 	}
 	if index := g.cut; index != 0 && index <= g.verified.index {

@@ -141,22 +141,30 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 			return page{verdict: soon}
 		}
 	}
-	// A replica that has diverged would spoil every copy that it sends a page of.
-	s.NeedWitnesses()
 	if unwritten != nil {
 		return s.serveUnwritten(f, offer, unwritten)
 	}
 	p := s.readCheckpoint(f, offer, nil)
-	if p.verdict == served && p.Index > s.confirmed.Load() && !f.unconfirmed {
+	if p.verdict == served && s.awaitsWitnesses(f, p.Index) {
 		p.Release()
 		return page{verdict: soon}
 	}
 	return p
 }
 
+// awaitsWitnesses reports whether a page of an index must wait. A replica that has diverged would spoil every copy that it sends a page of.
+// In a busy group the log has said that the index is verified before anyone fetches it, and no peer need be asked.
+func (s *Server) awaitsWitnesses(f *fetch, index uint64) bool {
+	if index <= s.confirmed.Load() {
+		return false
+	}
+	s.NeedWitnesses()
+	return !f.unconfirmed
+}
+
 // serveUnwritten gives a page that is newer than the last checkpoint.
 func (s *Server) serveUnwritten(f *fetch, offer host.Offer, u *store.Unwritten) page {
-	if u.Index > s.confirmed.Load() && !f.unconfirmed {
+	if s.awaitsWitnesses(f, u.Index) {
 		return page{verdict: soon}
 	}
 	older := *f
