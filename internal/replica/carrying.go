@@ -80,7 +80,9 @@ func (c *streamSender) reviewCarriers(now time.Duration) {
 	} else if c.roster.Review(c.r.possibleCarriers(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
 		c.changedAt = now
 	}
-	c.r.node.SetRelaying(len(c.roster) > 0)
+	// Services that arrive through the log would have the leader send each of their bytes to every follower.
+	bulk := c.r.state.tasks.Moving && c.opensWindow(int(c.r.log.Bytes(c.r.lastAtTick)))
+	c.r.node.SetRelaying(len(c.roster) > 0 || bulk)
 	for _, k := range c.all {
 		if k.path.Owes() && now-k.sentAt > c.r.tickInterval()/2 {
 			c.post(k.path.Wrap(0, nil, false))
