@@ -394,11 +394,12 @@ func (r *Replica) onProgress(p progress) {
 	if p.generation != s.generation {
 		return
 	}
+	news := s.restoring || p.tasks != nil && (r.leader != nil || p.tasks.IsNewsAfter(&s.tasks))
 	if s.restoring {
 		s.restoring, s.since = false, p.index
 		s.fed, s.committed = p.index, p.index
 	}
-	news := p.tasks != nil || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread || s.writePrice != p.writePrice
+	news = news || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread || s.writePrice != p.writePrice
 	s.writePrice = p.writePrice
 	if p.checkpoint != s.checkpoint {
 		r.measureDisk()
@@ -415,6 +416,7 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.onOutput(p.index, p.output)
 		r.leader.proposer.onProgress(&p)
 		r.leader.wishToFreeze(p.wantsToFreeze)
+		r.leader.sharer.moved = r.leader.sharer.moved || s.tasks.Moving
 	}
 	if p.index > s.executed || len(s.results) == 0 {
 		s.results = append(s.results, p.result)

@@ -20,6 +20,7 @@ type sharer struct {
 	governor budget.Governor
 	told     float64 // the share that the registry has for the group's moves, or 0 if it may have forgotten that
 	due      bool    // it has yet to be told, with the next entry
+	moved    bool    // some move has run since the last tick. A wave of them may begin and end between two
 }
 
 // retellRatio is how many times as large or as small as the registry thinks a share must be, for it to be told again.
@@ -71,7 +72,8 @@ func (l *leader) timeEntry(index uint64, out *machine.Output, own time.Duration)
 func (l *leader) reviewShare() {
 	r, s, f, now := l.r, &l.sharer, &l.observations, l.r.world.Elapsed()
 	own, working := r.account.Room(now)
-	in := budget.Inputs{Room: own, Working: working, Moving: r.state.tasks.Moving}
+	in := budget.Inputs{Room: own, Working: working, Moving: r.state.tasks.Moving || s.moved}
+	s.moved = false
 	in.Working = working || f.liveReplicas((*control.ReplicaStatus).GetWorking) != 0
 	if room, known := ofMajority(f, func(_ int, s *control.ReplicaStatus) float64 { return shareOf(s.RoomPercent) }); known {
 		in.Room = room

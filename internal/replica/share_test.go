@@ -69,6 +69,10 @@ func TestTheRegistryIsToldToSlowMovesDownWhileTheyDelayCalls(t *testing.T) {
 	if told := run(true, false); len(told) == 0 || told[0] == 0 || told[len(told)-1] != 0 {
 		t.Errorf("moves must start slowly, and then have all of the time. It was told %v", told)
 	}
+	l.sharer.told, l.sharer.moved = 0, true
+	if told := run(false, false); len(told) != 1 {
+		t.Errorf("a move has begun and ended between two ticks, and it was told %v", told)
+	}
 	const atTheFloor = 100/budget.Floor - 100
 	if told := run(true, true); len(told) == 0 || told[len(told)-1] < atTheFloor*0.9 {
 		t.Errorf("calls are waiting, and it was told %v", told)

@@ -32,6 +32,14 @@ type Tasks struct {
 	Reached []uint64
 }
 
+// IsNewsAfter reports whether a follower that has had other tasks has anything new to tell its leader. Most steps of a move are the
+// leader's own doing, or concern only what the source serves.
+func (t *Tasks) IsNewsAfter(before *Tasks) bool {
+	isNew := func(index uint64) bool { return !slices.Contains(before.Reached, index) }
+	sameWord := func(a, b Check) bool { return a.Move == b.Move && a.Verified == b.Verified && a.Invalid == b.Invalid }
+	return !slices.Equal(t.Lacking, before.Lacking) || !slices.EqualFunc(t.Checks, before.Checks, sameWord) || slices.ContainsFunc(t.Reached, isNew)
+}
+
 // A Copy is a space to fetch from another group.
 type Copy struct {
 	Move           grid.MoveID
