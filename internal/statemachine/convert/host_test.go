@@ -104,6 +104,20 @@ func TestAHostOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 		for _, a := range want.Arrivals {
 			a.InLog = false // an earlier release's is a copy like any other
 		}
+		var mirrored []*layout.Offer // so its source has to offer it
+		for _, d := range want.Departures {
+			if d.Mirror != nil {
+				mirrored = append(mirrored, d.Offer)
+			}
+		}
+		for _, old := range want.OldCopies {
+			mirrored = append(mirrored, old.Offer)
+		}
+		for _, o := range mirrored {
+			if !o.InRounds && o.Mirrored == 0 {
+				o.Mirrored = o.Since
+			}
+		}
 		if !proto.Equal(got, want) {
 			t.Errorf("got  %v\nwant %v\nIf the converter is meant to set a new field, set that in want.", got, want)
 		}
