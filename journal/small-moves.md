@@ -53,7 +53,9 @@ Groups of 7 on a quiet machine of 32 cores, with the order at 2 s and the traffi
 
 With the budget, `drain-tiny` took 16 and 23 s with groups of one on the shared machine, and has not been timed on the quiet one.
 
-## What is left
+## What was left
+
+[Waves](waves-of-moves.md) have since taken up these, and the freeze.
 
 - **Leaders were 75 to 88% busy, and followers 30 to 55%.** Moves trickle, so nearly every entry has a step of a freeze, and can't wait for others. A leader's cost is then in the number of its entries. Freezing in waves would
   gain what batches would, with no new message.
