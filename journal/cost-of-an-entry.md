@@ -38,3 +38,22 @@ group that can't use a second core.
 
 **Built since:** [sending to only a few followers at once](prompt-followers.md), which also changed the gap;
 [followers that carry the streams](who-carries-streams.md), which lost; and [running services side by side](crews.md).
+
+## Two that gained too little
+
+On a full core, all that is done once for an entry is about a twentieth of a follower's time. It matters only at low rates. In `light`, on 2 groups of 3, `perf` gave these thousandths of a core. The columns overlap.
+
+| | all | kernel | sockets and TLS | Go's scheduler and monitor | the log | consensus | the replica | allocation | guests |
+|---|---|---|---|---|---|---|---|---|---|
+| leader | 590 | 198 | 105 | 110 | 39 | 38 | 45 | 34 | 15 |
+| follower | 339 | 108 | 32 | 61 | 39 | 15 | 7 | 18 | 16 |
+
+One processor for each replica, which bounds what fewer wake-ups could gain, saved 12% and no waiting. So that was not built. These were, and had one run each on a quiet machine of 32 cores:
+
+| | with it | without |
+|---|---|---|
+| a gap of at least 0.3 ms for each replica, divided by the leader's cores: `hot-group` | 717 µs a call, p99 643 ms | 765, 578 |
+| the same: `throughput` with one core each | 84, 106 | 85, 114 |
+| checking the log's place by `statx`, without its times: `light` | 1,720, and a median of 9.5 ms | 1,566, and 11.2, while denied a core |
+
+Neither gain is beyond the noise, and neither was kept. A gap of 60% of a commit's time left `light` at 9.7 ms. Of its 9.5 ms, 3.0 are waits for the next entry, 2.6 flushes and 2.0 replication.

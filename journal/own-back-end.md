@@ -80,6 +80,26 @@ One group of 3, with one core for each replica, at 65,000 calls/s on a busy Xeon
 
 The guess was that cutting each address would cost something. It can't be seen. The test module's compiled file fell from 10.3 to 4.1 MB.
 
+On a quiet machine of 32 cores, `throughput` was offered 250,000 calls/s for 7 s, and for 5 s with one core for each replica. Each build had three runs, alternately. A star marks a run that was denied over a core.
+The new build also had two [small changes](cost-of-an-entry.md#two-that-gained-too-little) that were then dropped.
+
+| | | b4b881b5 | with the compiler |
+|---|---|---|---|
+| by default | µs a call | 110, 105\*, 103\* | 93, 93\*, 93 |
+| | p99, ms | 561, 414\*, 422\* | 72, 79\*, 99 |
+| one core each | µs a call | 103, 101, 98 | 85, 86, 84 |
+| | p99, ms | 397, 403, 309 | 154, 136, 106 |
+
+Only the first old run with one core refused calls, 7.6% of them. One run of the new build at 300,000 calls/s refused none, at 82 µs and a p99 of 152 ms. So a core carries about a fifth more, and the aim of a third is missed.
+
+**What the review asked for.**
+
+- The handler of faults writes to the guest's stack. With that exactly full, the process died. The meter keeps 8 MiB free, but the verifier doesn't check meters, so the handler now tests for room.
+- Tenants share stacks, so the generated calculations run on a poisoned one. Without the clearing of frames 282 of 500 fail, and without that of registers 80.
+- A group of real processes runs with both compilers, and needs both for each answer.
+- An instance takes 4 mappings, where it took 2. The most modules that a group may have take about 32,000 of Linux's 65,530, and 18 of its 128 TiB of addresses.
+- 4,889 functions, of Go, of C and tiny ones, count for just the stack that they did in 4810e2f4, and eight Go handlers use the same fuel. Two exceptions are in the changelog: this compiler really clears locals, and really has a slot for each operand.
+
 **What it costs.** Each instance reserves 4 GiB of addresses, so a process with a limit on those falls back to wazero. Growing a memory is a system call.
 Where wazero serves, as on arm64, it has lost the [footprints and the reordering](cold-modules.md), which would have been a third set of machine-code tools to keep.
 

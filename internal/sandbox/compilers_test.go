@@ -175,3 +175,27 @@ func TestADeepOperandStackCountsInItsFrame(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// A copy or a fill also marks the block in which its end lies, which here is beyond all memory.
+func TestAllOfTheLargestMemoryCanBeFilledAndIsPutBack(t *testing.T) {
+	const end, pages = meter.MaxMemory, meter.MaxMemory / PageSize
+	fill := func(at, size int32) Code { return Code{}.I32(at).I32(-1).I32(size).Op(MemoryFill) }
+	unlessBlank := Code{}.I32(end-8).Access(I32Load, 4).I32(end/2).Access(I32Load, 0).Op(I32Or).Op(If).Op(Unreachable).Op(End)
+	for _, initial := range []uint32{1, pages} {
+		body := slices.Concat(growBy(int32(pages-initial)), unlessBlank, fill(end, 0), fill(0, end), Code{}.I32(end).I32(end).I32(0).Op(MemoryCopy))
+		for past, want := range []string{"", errBadAddress.Error()} {
+			code := guest(slices.Concat(body, fill(end-1, int32(1+past))), func(m *Module) { m.Memory.Min = initial })
+			var got []string
+			for _, compile := range []compiler{bestCompiler(), buildWithWazero} {
+				p := loadWith(t, compile, code)
+				for range 2 {
+					used, err := p.Run(newRecorder(), callOf("m", ""), initFuel)
+					if got = append(got, fmt.Sprint(used, err)); (err == nil) != (want == "") || err != nil && err.Error() != want || got[len(got)-1] != got[0] {
+						t.Errorf("from %d pages, with %d bytes too many: %q", initial, past, got)
+					}
+				}
+				p.(Resident).Close()
+			}
+		}
+	}
+}

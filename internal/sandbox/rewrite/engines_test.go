@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"unsafe"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -86,7 +88,21 @@ func instantiateOwn(source *wasm.Module) (api.Module, func(), error) {
 	}, nil
 }
 
-func (m *ownModule) Import(_ int, args []uint64) { mix(args) }
+func (m *ownModule) Import(_ int, args []uint64) {
+	mix(args)
+	poison(args[1:])
+}
+
+// poisonedSlots are the top of the stack, which ends where the list of marks begins.
+const poisonedSlots = 4096
+
+// poison stands for what another tenant has left in a workspace. A guest that reads any of it differs from the interpreter.
+func poison(words []uint64) {
+	garbage := rand.Uint64() | 0x0101010101010101
+	for i := range words {
+		words[i] = garbage
+	}
+}
 
 func (m *ownModule) Resize(size int) {
 	if err := m.guest.Memory.Resize(size); err != nil {
@@ -116,6 +132,8 @@ func (m *ownModule) ExportedFunction(name string) api.Function {
 
 func (f ownFunction) Call(_ context.Context, params ...uint64) ([]uint64, error) {
 	w := f.m.workspace
+	poison(unsafe.Slice((*uint64)(unsafe.Add(unsafe.Pointer(w.Marked()), -8*poisonedSlots)), poisonedSlots))
+	poison(w.Args())
 	copy(w.Args(), params)
 	if err := w.Call(f.index); err != nil {
 		return nil, errors.New("wasm error: " + err.Error())

@@ -44,6 +44,7 @@ func (f *function) frame() int64 {
 	// Format 25 took size.bytes from half as much stack, and whatever fitted then must fit now.
 	forWazero := min(8*count, 2*f.size.bytes())
 	// Package x64 has a slot for each local and each depth, and checks its frames against this figure.
+	// It is the larger only if the depth exceeds all the values counted by over 32, as only copies of variables can make it.
 	return max(forWazero, 8*int64(len(f.locals)+f.slots.depth+addedSlots))
 }
 

@@ -54,15 +54,20 @@ func (f *function) surcharge(in wasm.Instruction) uint32 {
 	return 0
 }
 
-// paySurcharge emits a payment from Credit, and from Fuel too once that is used up.
 func (f *function) paySurcharge(price uint32) {
+	if f.payFromCredit(price); price > 0 {
+		f.surcharges, f.slots.count = f.surcharges+price, f.slots.count+4
+	}
+}
+
+// payFromCredit emits a payment from Credit, and from Fuel too once that is used up.
+func (f *function) payFromCredit(price uint32) {
 	if price == 0 {
 		return
 	}
 	c := f.out.Op(wasm.GlobalGet, f.credit).I64(int64(price)).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.credit)
 	c = c.Op(wasm.GlobalGet, f.fuel).Op(wasm.GlobalGet, f.credit).I64(63).Op(wasm.I64ShrU).I64(int64(price)).Op(wasm.I64Mul)
 	f.out = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
-	f.surcharges, f.slots.count = f.surcharges+price, f.slots.count+4
 }
 
 // A stretch is a run of instructions that can be entered only at its start, and

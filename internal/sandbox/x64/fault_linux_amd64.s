@@ -45,7 +45,10 @@ TEXT onFault<>(SB), NOSPLIT|NOFRAME, $0
 	CMPQ R9, R11
 	JCC  stack
 
-	// As if the instruction had called the trap, so that the stack says where.
+	// As if the instruction had called the trap, so that the stack says where. The stack must have room for that.
+	LEAQ (control__size-const_stackBytes+8)(R8), R9
+	CMPQ SAVED_SP(DX), R9
+	JCS  overflow
 	SUBQ $8, SAVED_SP(DX)
 	MOVQ SAVED_SP(DX), R9
 	INCQ R10
@@ -58,6 +61,8 @@ stack:
 	SUBQ INFO_ADDRESS(SI), R9
 	CMPQ R9, $(const_stackBytes+const_guardBytes)
 	JHI  foreign
+
+overflow:
 	MOVQ R8, SAVED_SP(DX)
 	MOVQ $-const_StackOverflow, SAVED_DX(DX)
 
