@@ -38,6 +38,7 @@ const (
 // tuneRuntime fits Go's defaults to a node, wherever the environment hasn't chosen.
 func tuneRuntime(ctx context.Context, config *topology.Config) {
 	shortenTimeSlices()
+	go growDescriptorTable()
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
 		slack = replicaHeapSlack

@@ -3,3 +3,5 @@
 package node
 
 func shortenTimeSlices() {}
+
+func growDescriptorTable() {}
