@@ -62,8 +62,9 @@ func (l *leader) timeEntry(index uint64, out *machine.Output, own time.Duration)
 	if index <= l.first+1 { // the election's entry has the stamp of the one before it, which may be of any age
 		return
 	}
+	queued := l.proposer.gap / 2
 	l.sharer.governor.Add(l.r.world.Elapsed(), budget.Entry{
-		Wait: l.age(out), Own: own, Steps: int64(l.proposer.allowance.last.turns.Steps), Backlogged: out.Wake <= out.Now,
+		Wait: queued + l.age(out), Own: queued + own, Steps: int64(l.proposer.allowance.last.turns.Steps), Backlogged: out.Wake <= out.Now,
 		Turns: l.proposer.allowance.last.turns.Took,
 	})
 }

@@ -236,12 +236,12 @@ func TestThePaceOfWorkInTheLogFollowsTheTimeThatCallsLeave(t *testing.T) {
 		turns float64
 		wait  time.Duration
 		want  float64
-	}{{0.02, 3 * ms, 0.88}, {0.27, 3 * ms, 0.1}, {0.42, 3 * ms, Floor}, {0.27, 24 * ms, 0.32}} {
+	}{{0.02, 3 * ms, 0.85}, {0.2, 3 * ms, 0.13}, {0.42, 3 * ms, Floor}, {0.2, 18 * ms, 0.32}} {
 		g, room := newGroup(), 1-2*c.turns
 		entry := func(float64) Entry {
 			return Entry{Wait: c.wait, Steps: int64(g.now), Turns: time.Duration(c.turns * float64(g.now))}
 		}
-		g.run(2*time.Second, Inputs{Room: room}, entry)
+		g.run(6*time.Second, Inputs{Room: room}, entry)
 		g.run(2*time.Second, Inputs{Room: room, Moving: true}, entry)
 		if got := g.ForMoves(g.now, room); !near(got, c.want) {
 			t.Errorf("%+v: the pace is %.3f", c, got)

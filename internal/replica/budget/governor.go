@@ -37,6 +37,7 @@ type Governor struct {
 	calledAt time.Duration // when those last changed
 	keptUpAt time.Duration // when it last had no backlog, or moves were running
 
+	unmoved time.Duration // the mean wait while no move runs
 	usual   habits
 	trial   habits // of the intervals at the floor
 	floored int    // intervals
@@ -76,7 +77,7 @@ const (
 	// callsPerTurns is about how many times as long as their turns calls take of the entries.
 	callsPerTurns = 2
 	// quickEntry is the usual wait beyond which the pace rises in proportion.
-	quickEntry = 8 * time.Millisecond
+	quickEntry = 6 * time.Millisecond
 	// usualIntervals is over about how many the usual wait is averaged.
 	usualIntervals = 16
 	// leastIntervals are learnt whatever else runs, since a new leader has nothing to go by.
@@ -97,7 +98,7 @@ func NewGovernor(l *limits.Budget, now time.Duration) Governor {
 
 // An Entry is what a Governor is told of one.
 type Entry struct {
-	Wait       time.Duration // from its proposal until a majority had its results
+	Wait       time.Duration // of its mean input, until a majority had its results
 	Own        time.Duration // the part of that until the leader had run it
 	Steps      int64         // that the group's services have taken so far
 	Turns      time.Duration // that those have taken
@@ -152,6 +153,9 @@ func (g *Governor) judge(now time.Duration, in Inputs, w waits) {
 	}
 	if !working || g.usual.intervals < leastIntervals {
 		g.usual.learn(w)
+	}
+	if !in.Moving {
+		g.unmoved += (w.mean - g.unmoved) / usualIntervals
 	}
 	if g.cleared || in.Moving {
 		g.keptUpAt = now
@@ -216,14 +220,14 @@ func (g *Governor) Grant() Grant { return g.grant }
 
 // ForMoves returns the pace by which the registry admits the group's moves, given the leader's own room, since every commit needs that.
 //
-// A queue's wait is inverse to its idle time, so what more work adds to it is inverse to the square. The pace is therefore the
-// square of the time that calls leave. The room won't do for that, since the moves' own work takes from it. Any such work makes
-// the short entries of a nearly idle group several times as long, which its callers hardly feel, so only a backlog cuts the pace
-// by more than half. Where entries are slow anyway, each move lasts longer and its work shows less, so more may run.
+// What more work adds to a queue's wait is inverse to the square of its idle time, and a busy group's entries are also fewer and so
+// take more each. So the pace is the cube of the time that calls leave. The room won't do for that, since the moves' own work takes
+// from it. Any such work makes the short entries of a nearly idle group several times as long, which its callers hardly feel, so only
+// a backlog cuts the pace by more than half. Where entries were slow before the moves, each lasts longer and shows less, so more may run.
 func (g *Governor) ForMoves(now time.Duration, room float64) float64 {
 	if g.grant.Overloaded || g.uncalled(now) {
 		return 1
 	}
-	idle, slowness := max(room, 1-callsPerTurns*g.handling), max(float64(g.usual.mean)/float64(quickEntry), 1)
-	return max(g.steady*min(room, idle*idle*max(idle*g.calm, idlePart*slowness)), Floor)
+	idle, slowness := max(room, 1-callsPerTurns*g.handling), max(float64(g.unmoved)/float64(quickEntry), 1)
+	return max(g.steady*min(room, idle*idle*idle*max(idle*g.calm, idlePart*slowness)), Floor)
 }
