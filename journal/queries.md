@@ -42,3 +42,39 @@ The view is of the latest state, which may be tentative. Its results wait in the
 - **Old modules.** One that ignores the kind of a message would take a query for something else, and its return value would be sent as a reply. So a module says that it knows queries, by an export.
 - **Private services.** A query finds its service by a question for an era, so it meets the decoys and lookups of a call, and shows no more.
 - **Loops.** A short trial before the full fuel would run every honest long query twice. Instead the service rests for three times what a query took beyond 2 ms.
+
+## Figures
+
+All are from four cores of a machine that others kept busy, so they are rough. **Seven replicas with a core each have not been measured.** `workloads/hot-reads.toml` is for that.
+
+| 200 reads a second, a group of 7, three runs in turn | median, ms | CPU of the group, cores |
+|---|---|---|
+| as calls | 2.14, 2.93, 1.94 | 0.6 |
+| as queries | 0.75, 0.70, 0.73 | 0.14 |
+
+In a group of 3 that was 1.06 and 0.55 ms. One gateway and three replicas answered 100,000 empty queries a second, with half a core each and none refused.
+
+| reads of 200 µs beside 500 writes a second; 3 replicas with a core each; one run | reads a second | writes' median; p99, ms | the leader's core |
+|---|---|---|---|
+| no reads | | 1.1; 5.5 | 0.23 |
+| 7,000 offered as calls | 4,151 | 245; 565 | 0.99 |
+| 8,000 as queries, of which the leader's counted eightfold; stints of 250 µs | 8,000 | 3.0; 9.5 | 0.64 |
+| 8,000 as queries, none at the leader; stints of 100 µs | 6,864, and the rest refused | 2.1; 8.3 | 0.24 |
+
+So a follower answers about 0.8 of what a replica runs as calls, since the writes take it 0.15 of its core. Six would give 4.7 times, and the writes' p99 is about 1.5 times.
+The leader now takes one query at a time once all followers have queues, to make up the rest. That was not measured, nor was the shorter stint by itself.
+
+**A wrong guess.** A lock for each read seemed to be enough, and on one core it was. With more cores, a machine lane that is never idle takes the lock back at once, and left the desk one read for each entry.
+The lane now waits an eighth as long as the desk has had to.
+
+| 2,000 queries a second to a neighbour, on one replica that calls have filled | answered a second | their median | calls a second |
+|---|---|---|---|
+| a lock alone | 299, 106 | 215, 274 ms | 4,245, 4,280 |
+| with that wait | all, all | 6.0, 5.7 ms | 4,029, 4,156 |
+
+**What stands in the way.** In an overload every query that is answered has waited the whole 250 ms, since a line is served in order. A replica has one lane for queries, however many cores it has.
+
+## Two tests that proved nothing at first
+
+Mutants survived the scenarios of a former leader and of an uncommitted entry. In the first, the writer's call had also reached the old leader's log, so the floor was too high for any stale answer.
+In the second, no query had to go to the leader. Both now catch theirs.

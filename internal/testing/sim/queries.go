@@ -55,13 +55,27 @@ func (s *simulation) read(through *gateway, to *service, timeout time.Duration) 
 		case o.Code != code.Replied || mayBeLost:
 		case r.mark.Line < floor:
 			s.fail("a query to %s is stale: it shows line %d, and line %d had been seen before it was sent at %v", to.address, r.mark.Line, floor, sentAt)
-		case r.mark.Line > 0 && s.lines[lineID{to.address, r.mark.Line}].mark != r.mark:
-			s.fail("a query to %s shows a line %d that has not been committed", to.address, r.mark.Line)
-		default:
+		case r.mark.Line > 0:
 			to.shown = max(to.shown, r.mark.Line)
+			s.checkCommitted(to, r.mark, s.group(o.Route.Owner))
 		}
 	})
 	return r
+}
+
+// checkCommitted wants a line to be known already. But none is taken from a replica that has been made to stray, though that has no effect
+// if its handler is undone. It may be the only one that knows of the commit, and then the check waits for its peers.
+func (s *simulation) checkCommitted(to *service, shown testservice.Mark, by *group) {
+	committed, known := s.lines[lineID{to.address, shown.Line}]
+	if revivals := to.revivals; !known && slices.ContainsFunc(by.members, func(m *member) bool { return m.stray.since != 0 }) {
+		s.After(time.Millisecond, func() {
+			if to.revivals == revivals {
+				s.checkCommitted(to, shown, by)
+			}
+		})
+	} else if committed.mark != shown {
+		s.fail("a query to %s shows a line %d that has not been committed", to.address, shown.Line)
+	}
 }
 
 // readAll wants a healed grid to answer queries to every service.
