@@ -136,7 +136,8 @@ func (s *simulation) overhear(from, to grid.NodeID, frame []byte) {
 func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) {
 	switch m := message.Kind.(type) {
 	case *control.Message_Begin:
-		if s.watch.moves[m.Begin.Move] == nil {
+		// A restored grid may give another move the number of one that was ordered after its backup.
+		if seen := s.watch.moves[m.Begin.Move]; seen == nil || seen.source != to || seen.destination != grid.GroupID(m.Begin.Destination) {
 			s.watch.moves[m.Begin.Move] = &sighting{move: m.Begin.Move, source: to, destination: grid.GroupID(m.Begin.Destination), staged: m.Begin.Staged}
 		}
 		s.sight(m.Begin.Move, phaseBegin)
