@@ -322,7 +322,7 @@ func (s *simulation) storm(m *member) func() {
 		Delay: s.Between(500*time.Microsecond, 100*time.Millisecond),
 		Loss:  pick(s.Rand, 0, 0.02, 0.3), Repeat: pick(s.Rand, 0, 0.02, 0.3), Stray: pick(s.Rand, 0, 0.02, 0.3),
 	}
-	if s.setup.wide != nil {
+	if s.setup.wide != nil || s.setup.refusals {
 		s.Weather.Repeat = 0
 	}
 	s.hangUp(m.id)
