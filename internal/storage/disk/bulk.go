@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"meridian/internal/platform/process"
 	"meridian/internal/storage/store"
@@ -23,8 +22,5 @@ type bulkReader struct{ vfs.File }
 
 func (r bulkReader) ReadAt(p []byte, offset int64) (int, error) {
 	process.GiveTurn()
-	if dropsBehind && len(p) == 256<<10 {
-		defer unix.Fadvise(int(r.Fd()), 0, offset+int64(len(p)), unix.FADV_DONTNEED)
-	}
 	return r.File.ReadAt(p, offset)
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"meridian/internal/platform/process"
 	"meridian/internal/storage/durable"
@@ -154,9 +153,6 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return &table{File: f, disk: d, category: category, out: out, buffer: buffer, pacedAt: time.Now()}, nil
 }
 
-// dropsBehind lets a copy's pages leave the page cache once they are on the disk, and again once they are checked.
-var dropsBehind = os.Getenv("MERIDIAN_DROP_BEHIND") != ""
-
 var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
 
 // A table is a file that is written once, from start to end.
@@ -235,9 +231,6 @@ func (t *trickle) Write(p []byte) (n int, err error) {
 		return n, err
 	}
 	process.GiveTurn()
-	if dropsBehind && t.piece == copyPieceBytes {
-		_ = unix.Fadvise(int(t.file.Fd()), 0, max(t.started+t.piece-t.inFlight, 1), unix.FADV_DONTNEED)
-	}
 	from := t.started
 	t.started = t.written
 	return n, startWriteBack(t.file, from, t.written)
