@@ -63,8 +63,8 @@ func (c *Coordinator) job(m *record.Move) schedule.Job {
 	return job
 }
 
-// busySlowdown is that of a group whose calls take over a third of its time.
-const busySlowdown = 400
+// busySlowdown is that of a group whose calls take two fifths of its time. One that is nearly idle comes to half of that in a drain.
+const busySlowdown = 800
 
 // sparesLogs reports whether a move is to be a copy even if it is small enough for the logs. A copy costs more, but has only idle time.
 // In the log a few hundred KiB hold up all calls of both groups for as long as an entry or two take, and a large order would do so again and again.
