@@ -34,6 +34,26 @@ So a move's own messages cost each end about 0.05 ms. What cost more was paid fo
 - **Relays.** A leader with moves and over 20 MiB of log a second has three followers pass its entries on.
 - **The hottest service first.** On [the full grid](where-the-time-goes.md) a service of 265 MiB was held for 23 s, for 150 small ones that each brought more relief for a byte. An urgent copy is no longer held for small ones, nor any copy for those that only arrive at its group. This has not run at that size.
 
+## Figures
+
+Groups of 7 on a quiet machine of 32 cores, with the order early and the traffic shortened. One run each, with new seeds, and not in turns with an earlier build. The second build also has the [new governor](tracing-an-order.md), and its host was noisy.
+
+| the order; the stall | before, on another day | waves | all that is above | target |
+|---|---|---|---|---|
+| `drain-tiny` | 8.6 to 13 s; 117 to 144 ms | 7.9 s; 78 ms, under the profiler | 6.3 s; 91 ms | 7 s; 60 ms |
+| `drain-small` | 5.3 s | 4.3 s; 76 ms, with relays. 6.6 s without, in the run with L2500 | 6.9 s; 129 ms | 3 s; 60 ms |
+| `storm` | 12.9 s | 10.4 s; 1.5 s | 4.7 s; 1.7 s | 4 s; 1 s |
+| `peak-freeze`: the median freeze; the stall above the control's | 16 to 19 ms | 5.2 ms; 8 ms | | 15 ms above |
+
+- **`storm` had become slow by its budget.** Its last move began only 8.8 s after the order, and with the new governor after 3.7. In the simulation a leader that is killed or cut off costs 60 copies 0.2 to 0.8 s. Its stall is the paused leader's: 1.3 s of the first run's were on that node.
+- **`drain-small` lost its gain** when its groups were taken for busy, to judge by mirrors of 0.5 s and more, so that many services went as copies. That line is now at two fifths of a group's time.
+
+## What stands in the way
+
+- `drain-small` puts 214 MiB through one leader's core, at about 10 ms for each MiB with six followers. That is 2.1 s before any call.
+- A wave of 50 stays frozen for 18 to 30 ms at the median. Its seals wait behind up to 1 MiB of other services, and the registry signs each deed in the entry that commits.
+- The source reads each service through Pebble's block cache, for 0.1 ms, which is two fifths of its leader's time. Its own merger has no cache to fill, but would have to see the unwritten changes.
+
 ## What each gained
 
 One run each, on four cores of a busy machine, unless it says otherwise. The other changes were not timed apart.
