@@ -132,7 +132,7 @@ func (s *Sender) takeResult(j *job, r Result) {
 		s.drop(j)
 	case r.Failure == "":
 		s.end(j, outside.Answered, outside.JoinOutcome(r.Head, r.Body))
-	case r.Lasting || j.AtMostOnce && r.Sent || j.retryAt >= j.deadline:
+	case len(r.Head) > 0 || r.Lasting || j.AtMostOnce && r.Sent || j.retryAt >= j.deadline:
 		s.fail(j, r.Failure)
 	case s.draining:
 		s.decline(j)

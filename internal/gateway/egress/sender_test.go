@@ -15,7 +15,7 @@ import (
 	"meridian/internal/testing/sim/simworld"
 )
 
-// A rig is a Sender's router and client. Each tenant has one service, of its own name, on group 0. Hosts that begin with "hangs" do.
+// A rig is a Sender's router and client. Each tenant has one service, of its own name, on group 0. Hosts that begin with "hangs" or "breaks" do.
 type rig struct {
 	*simworld.Universe
 	sender   *Sender
@@ -79,6 +79,8 @@ func (r *rig) Ask(_ grid.GroupID, _ *control.Question, timeout time.Duration, do
 func (r *rig) Send(a *Attempt, done func(Result)) {
 	if r.sent[a.Tenant+" "+a.Host]++; strings.HasPrefix(a.Host, "hangs") {
 		r.After(a.Timeout, func() { done(Result{Sent: true, Failure: "no answer"}) })
+	} else if strings.HasPrefix(a.Host, "breaks") {
+		r.After(time.Millisecond, func() { done(Result{Sent: true, Head: outside.NewResponseHead(200), Failure: "broken off"}) })
 	} else {
 		r.After(time.Millisecond, func() { done(Result{Sent: true, Head: outside.NewResponseHead(200), Body: r.body}) })
 	}
@@ -150,6 +152,16 @@ func TestResponsesThatAreNotTakenHoldUpOnlyTheirTenant(t *testing.T) {
 	r.acks = true
 	r.pass(2 * time.Second)
 	r.expect(t, 1000, outside.Answered, "")
+}
+
+func TestARequestWhoseResponseBreaksOffIsNotSentAgain(t *testing.T) {
+	r := newRig("breaks:80")
+	number := r.offer("acme", "breaks:80", 1)
+	r.pass(outside.DefaultTimeout)
+	r.expect(t, number, outside.Unread, "broken off")
+	if n := r.sent["acme breaks:80"]; n != 1 {
+		t.Errorf("it was sent %d times", n)
+	}
 }
 
 func TestANewLeaderIsToldAtOnceWhatTheOldOneHasNotAcknowledged(t *testing.T) {

@@ -117,26 +117,31 @@ func (c *Client) exchange(a *egress.Attempt) (result egress.Result) {
 	ctx, cancel := context.WithTimeout(c.ctx, a.Timeout)
 	defer cancel()
 	var connected atomic.Bool // nothing is written before
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	var heard atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }, GotFirstResponseByte: func() { heard.Store(true) }}
 	secrets := secretsOf(a)
 	response, err := c.transport(a).RoundTrip(newRequest(a).WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err == nil {
 		defer response.Body.Close()
 		result.Head, result.Body, err = read(response, secrets)
+	} else if strings.Contains(err.Error(), "response headers exceeded") { // that error has no type
+		result.Head, err = outside.NewResponseHead(0), errTooLarge
 	}
 	if result.Sent = connected.Load(); err != nil {
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 		_, refused := errors.AsType[refusal](err)
+		malformed := response == nil && heard.Load() && !isOfTheConnection(err)
 		reason := secrets.strike(describe(err))
-		result.Failure, result.Lasting = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?"), refused || untrusted || isFinal(err)
+		result.Failure, result.Lasting = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?"), refused || untrusted || notTLS || malformed
 	}
 	return result
 }
 
-// isFinal knows the errors of Go's transport that have no type, and that a server would cause again.
-func isFinal(err error) bool {
-	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
-	return notTLS || strings.Contains(err.Error(), "response headers exceeded") || strings.Contains(err.Error(), "malformed")
+// isOfTheConnection tells a failure to hear the server from one to understand it.
+func isOfTheConnection(err error) bool {
+	_, ofNetwork := errors.AsType[net.Error](err)
+	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled)
 }
 
 func newRequest(a *egress.Attempt) *http.Request {

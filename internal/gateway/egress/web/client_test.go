@@ -169,7 +169,7 @@ func TestAResponseIsBoundedAndGivenAsItCame(t *testing.T) {
 	})
 	for path, want := range map[string]string{
 		"/redirect": "307 0 ", "/largest": "200 1048576 ", "/switch": "101 0 ", "/packed": "200 12 ",
-		"/endless": "200 0 the response is too large", "/headers": "0 0 net/http: HTTP/1.x transport connection broken",
+		"/endless": "200 0 the response is too large", "/headers": "0 0 the response is too large",
 		"/hang": "0 0 the server has not answered in time", "/drip": "200 0 the response has broken off",
 	} {
 		a, code := attempt(t, base+path), 0
@@ -187,6 +187,26 @@ func TestAResponseIsBoundedAndGivenAsItCame(t *testing.T) {
 	}
 	if followed.Load() {
 		t.Error("a redirect was followed")
+	}
+}
+
+func TestOnlyAConnectionThatFailsBeforeAnAnswerIsWorthAnotherAttempt(t *testing.T) {
+	for response, want := range map[string]struct{ lasting, answered bool }{
+		"":                                 {},
+		"HTTP/1.1 103 Early Hints\r\n\r\n": {},
+		"hello\r\n\r\n":                    {lasting: true},
+		"HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n":                                    {lasting: true},
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\n\r\n":                              {lasting: true},
+		"HTTP/1.1 200 OK\r\nA: " + strings.Repeat("a", outside.MaxHeadBytes) + "\r\n\r\n": {lasting: true, answered: true},
+	} {
+		client, base := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := w.(http.Hijacker).Hijack()
+			fmt.Fprint(conn, response)
+			conn.Close()
+		})
+		if r := client.exchange(attempt(t, base)); r.Failure == "" || r.Lasting != want.lasting || len(r.Head) > 0 != want.answered {
+			t.Errorf("%.60q: got %+v, want %+v", response, r, want)
+		}
 	}
 }
 
