@@ -34,6 +34,7 @@ func vetMessage(m protoreflect.Message) (values int, err error) {
 		switch name := field.Name(); {
 		case field.Message() != nil:
 			inner, err = vetMessage(v.Message())
+		case field.FullName() == "meridian.v1.SetSecretRequest.value": // sealing bounds it
 		case field.Kind() == protoreflect.StringKind:
 			size = len(v.String())
 		case field.Kind() == protoreflect.BytesKind && (name == "from" || name == "end" || name == "prefix"):
@@ -42,7 +43,7 @@ func vetMessage(m protoreflect.Message) (values int, err error) {
 			size = len(v.Bytes())
 		}
 		if values += 1 + inner; size > most {
-			err = invalid("%s is too long: it has %d bytes", field.Name(), size)
+			err = invalid("%s is too long: it has %d bytes, and the limit is %d", field.Name(), size, most)
 		}
 	}
 	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {

@@ -20,7 +20,8 @@ import (
 	"meridian/internal/testing/slow"
 )
 
-const fetchersSecret = "Bearer open-sesame-0451"
+// fetchersSecret is as long as a secret may be.
+var fetchersSecret = fmt.Sprintf("Bearer open-sesame-%04077d", 451)
 
 // A website notes the keys with which each request has come. One for /hold is answered when the site is released.
 type website struct {
