@@ -555,6 +555,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## An error was taken for proof of its cause
 
+- [P2550](P2550-an-answered-request-was-sent-again.md): a request whose response broke off was sent again.
 - [L805](L805-read-error-taken-for-damage.md): a brief read error at a start cost a sound state.
 - [L814](L814-a-prune-believed-a-proxys-404.md): a prune believed a proxy's 404.
 - [S824](S824-new-nodes-after-an-interrupted-rollout.md): `replace` and `add-group` hung after an interrupted local rollout.
@@ -715,6 +716,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Slips and omissions with no common cause
 
+- [P2552](P2552-a-secret-of-257-bytes-was-refused.md): a secret of more than 256 bytes was refused.
+- [P2553](P2553-sdktest-sent-what-a-gateway-refuses.md): `sdktest` sent requests that a gateway refuses.
 - [N1](N1-a-capital-letter-dropped-a-plans-moves.md): a key that was given twice, in two cases, dropped a plan's earlier moves.
 - [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
