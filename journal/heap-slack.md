@@ -29,4 +29,4 @@ largest replica of `grid-on-one.toml` went from about 370 MiB to 285. That one i
 **A large heap may not double.** Beyond 192 MiB it may grow by that much, or by half. Only a backlog makes a heap so large, and doubling
 doubled every limit on memory: see [hostile-services](hostile-services.md). What the further collections cost in CPU was not measured.
 
-The allowance is now [two seconds' allocation, within 80 MiB](packets-of-a-leader.md).
+The allowance then became [two seconds' allocation, within 80 MiB](packets-of-a-leader.md), and later [four](tracing-an-order.md).

@@ -74,6 +74,6 @@ So those two changes gained `busy-order` nothing, and may cost its bystanders. `
 
 ## What is left
 
-- `busy-order` misses its targets for the stall, the bystanders and the large order. Its longest waits are single pauses of 40 to 70 ms, in which a leader's threads wait for their core. They came at any share, and were not traced.
+- `busy-order` misses its targets for the stall, the bystanders and the large order. Its longest waits are single pauses of 40 to 70 ms, in which a leader's threads wait for their core. They came at any share, and were [traced later](tracing-an-order.md).
 - A move of tens of MiB with tiny values fills its room for 4 s, and the rest of its order waits.
 - A full link shows only in the entries' waits. No run had one.
