@@ -105,7 +105,7 @@ func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 	}{
 		{"a burst", 100 * time.Millisecond, 60, 100},
 		{"its end", time.Minute, 16, 100},
-		{"a load", 2 * time.Second, 48, 300},
+		{"a load", wantedCycle, 48, 300},
 		{"a flood", 2 * time.Second, 4000, 600},
 		{"rest", 2 * time.Minute, 5, 100},
 	} {
