@@ -71,18 +71,31 @@ So a lower pace was gentler and no slower, hence the cube. A lower share was onl
 One `upheaval`, cut to 26 s, filled the one disk of all 21 replicas: entries waited 10 ms for it, at any share. The median call took 100 ms, and one waited 1.2 s in its mailbox, which was not traced. There was no control.
 The governor took the new waits for usual, and raised the pace by them. It now goes by the waits before the moves.
 
+With the cube and the grown table, and 21 s of traffic. Before the order the longest waits were 26 to 36 ms. No call was refused, no leader changed, and the largest replica had 803 MiB.
+
+| `busy-order` | longest wait, ms | bystanders' p99 | large order, s | urgent order, s | p99 of the order's first seconds, ms |
+|---|---|---|---|---|---|
+| stints of 250 µs | 68; 73; 65 | 1.9×; 1.9×; 2.0× | 12.7; 8.3; 9.9 | 0.6 | 50 49 43 41 39 42; 56 45 44 39 39 34; 46 44 29 36 36 46 |
+| **of 80 µs, and none during a collection** | 108 | 2.8× | 13.6 | 0.6 | 46 33 30 29 27 37 |
+
+The second row is one run, and its totals are the worst: in its seventh second the followers' flushes rose to 20 to 38 ms, as they do on that disk after some GiB. Until then it had moved 300 MiB, as many as the quickest of the others, with lower waits.
+It was chosen for those seconds. That is weak evidence, and it doesn't tell the two changes apart.
+
+`hot-group` took 1.2 s and stalled for 282 ms (one run, before that choice), about as before.
+
 ## What stands in the way
 
 - **Collections.** In the order a leader marks for 3% of the time (7 times 49 ms in 12 s), and before it for under 1%. So they probably decide the p99 during the order, and not before. More slack would pass 1 GiB.
 - **An entry that opens a copy** takes up to 8 ms, to merge its cache and read its records, and one that makes room in a full cache up to 7.
-- **Each step of a commit meets a stint.** The median call takes 1.4 times as long for that and for the longer entries, at a share of 0.2 as at 0.5.
+- **The order's first second** has its longest wait, with 12 to 15 ms in which a leader doesn't run. That was not traced.
+- **One disk for 21 replicas** turns slow after some GiB, and giving way then comes too late.
+- **Each step of a commit meets a stint.** With stints of 250 µs the median call took 1.4 to 1.7 times as long for that and for the longer entries, at a share of 0.2 as at 0.5.
 
 ## Not built
 
 - **The kernel's priorities.** They need a Go processor for each background thread. Calls would then spread over all of those, and the collector would take a quarter of them at full priority.
 - **A turn at every read of a background goroutine,** which would cover Pebble's statistics (up to 9 ms). Pebble lets one reader wait for another's block, so an entry could wait for work that waits for the entry.
 - **The second of two cores, during entries.** Background work already has both between entries, which on the full grid is about all of the idle time.
-- **Pausing background work during a collection.** By arithmetic it shortens that by a third, and it needs another of the runtime's insides.
 
 ## Wrong guesses
 

@@ -17,7 +17,7 @@ const (
 	// With more cores than this, a call finds a free one.
 	fewCores = 2
 	// idleStint is how long a call that comes to an idle core may have to wait.
-	idleStint = 250 * time.Microsecond
+	idleStint = 80 * time.Microsecond
 	// longStint is for starved work. It is also for a second core, which takes in frames meanwhile, and where a pause costs two changes of thread.
 	longStint = time.Millisecond
 	// patience is how much rest may gather, beyond what the stints have made up for, before work is starved. It outlasts the backlog
@@ -27,6 +27,9 @@ const (
 	// A stint makes up for a rest that is so many times as long.
 	restPerStint        = 8
 	hurriedRestPerStint = 2
+	// A collection takes a quarter of the time from calls until it ends, and whatever is idle. So on one core it goes before background
+	// work, which looks this often whether it has ended.
+	collectionPoll = time.Millisecond
 	// hurryTime outlasts the pause between two pages of a copy.
 	hurryTime = 200 * time.Millisecond
 )
@@ -36,6 +39,7 @@ type turns struct {
 	born        time.Time
 	few, two    bool                // cores
 	helpers     *semaphore.Weighted // of Beside, which get a quarter of the cores
+	collecting  func() bool
 	stintEndsAt atomic.Int64
 	hurriedTo   atomic.Int64
 	hurried     chan struct{} // wakes the first of those that wait
@@ -52,7 +56,7 @@ type turns struct {
 
 func newTurns(cores int) *turns {
 	return &turns{
-		born: time.Now(), few: cores <= fewCores, two: cores == 2, helpers: semaphore.NewWeighted(int64(cores+1) / 4),
+		born: time.Now(), few: cores <= fewCores, two: cores == 2, collecting: collecting, helpers: semaphore.NewWeighted(int64(cores+1) / 4),
 		line: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 	}
 }
@@ -110,16 +114,21 @@ func (t *turns) await(yield func()) {
 		limit, ratio := t.terms(now)
 		since = min(max(since, time.Duration(t.stintEndsAt.Load())), now) // another's stint is no rest
 		t.rested, since = min(t.rested+now-since, limit+ratio*longStint), now
-		if idle == nil || t.rested >= limit {
+		free := idle == nil && (t.two || !t.collecting())
+		if free || t.rested >= limit {
 			stint := longStint
-			if idle == nil && !t.two {
+			if free && !t.two {
 				stint = idleStint
 			}
 			t.rested = max(t.rested-ratio*stint, 0)
 			t.stintEndsAt.Store(int64(now + stint))
 			return
 		}
-		timer := time.NewTimer(limit - t.rested)
+		wait := limit - t.rested
+		if idle == nil {
+			wait = min(wait, collectionPoll)
+		}
+		timer := time.NewTimer(wait)
 		select {
 		case <-idle:
 		case <-t.hurried:

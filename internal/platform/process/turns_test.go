@@ -1,6 +1,7 @@
 package process
 
 import (
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns := newTurns(1)
+		turns.collecting = func() bool { return false }
 		rest := func(name string, wantRest, wantStint time.Duration) {
 			began := turns.now()
 			turns.await(func() {})
@@ -24,7 +26,7 @@ func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { turns.compute(-1) })
 		rest("behind an entry", time.Millisecond, idleStint)
 		turns.compute(1)
-		rest("on a full core", patience, longStint)
+		rest("on a full core", patience-(time.Millisecond-restPerStint*idleStint), longStint)
 		rest("starved", restPerStint*longStint, longStint)
 		time.AfterFunc(time.Millisecond, turns.hurry)
 		rest("hurried while it waits", time.Millisecond, longStint)
@@ -65,5 +67,40 @@ func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 				t.Errorf("%s: they took %v in all, want %v", c.name, turns.now(), want)
 			}
 		})
+	}
+}
+
+func TestBackgroundWorkLeavesIdleTimeToACollection(t *testing.T) {
+	for _, c := range []struct{ lasts, wantRest time.Duration }{{20 * time.Millisecond, 20 * time.Millisecond}, {time.Hour, patience}} {
+		synctest.Test(t, func(t *testing.T) {
+			turns := newTurns(1)
+			turns.collecting = func() bool { return turns.now() < c.lasts }
+			if turns.await(func() {}); turns.now() != c.wantRest {
+				t.Errorf("%+v: it rested for %v", c, turns.now())
+			}
+		})
+	}
+}
+
+// This fails, by never ending, if the runtime's flag has come to mean something else.
+func TestACollectionIsSeenToBeginAndEnd(t *testing.T) {
+	seen := make(chan struct{})
+	var collector sync.WaitGroup
+	collector.Go(func() {
+		for {
+			select {
+			case <-seen:
+				return
+			default:
+				runtime.GC()
+			}
+		}
+	})
+	for !collecting() {
+		runtime.Gosched()
+	}
+	close(seen)
+	for collector.Wait(); collecting(); {
+		runtime.Gosched()
 	}
 }
