@@ -47,13 +47,14 @@ On a quiet machine of 32 cores with one disk, with shortened traffic, and one ru
 | `four-gigabytes` | 27.1 | 7.0× | |
 | `four-gigabytes`, in memory | 6.8 | 5.5× | **our own limit:** 750 MiB/s for each receiver |
 
-**The disk.** In all three runs that wrote 1 GiB/s or more, it turned slow after about 8 GiB. In `four-gigabytes` it then took 220 MiB/s for 13 to 23 s, with the calls' p99 at 25 to 50 ms in place of 7, however far the copy gave way.
+**The disk.** In both runs of `four-gigabytes` it turned slow after about 8 GiB. It then took 220 MiB/s for 13 to 23 s, with the calls' p99 at 25 to 50 ms in place of 7, however far the copy gave way.
 Nothing that a replica sees says that this is coming. The last release's fixed 160 MiB/s for each receiver probably ends just before it, and `--rate 160MiB` sets that pace. Neither was tried on this disk.
 
 **The first touch of memory.** On a fresh virtual machine `write` took 4.3 ms for each MiB, where it usually takes 0.5, and was four fifths of a copy. Dropping pages behind the copy should reuse the same few.
 But the lane still took 9 ms for each MiB, the whole disk took only 270 MiB/s, and the last check read 7 GiB from it. I suppose that the host then touches fresh memory of its own. Each of the service's first misses would go to the disk, too.
 
-**Not explained.** In three of these runs an entry just after the takeover took 40 to 60 ms at the destination, which is what makes the 5.5×. It did not show with single replicas. The first calls open a hundred tables there.
+**Not explained.** In three of these runs an entry just after the takeover took 40 to 60 ms at the destination, which is what makes the 5.5×. The first calls open a hundred tables there, so it was probably the growth of the process's table of open files, which has since been mended.
+It did not show with single replicas afterwards. But their source stood still for 50 to 100 ms as the mirror began, growing the buffer for its unwritten records. With that sized at once, 12 MiB take 10 to 16 ms in place of 39 to 93, on a busy machine.
 
 ## On real processes
 

@@ -25,6 +25,8 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 		return nil
 	}
 	c, u := s.partOf(sp).cache, &Unwritten{Base: base, Index: index}
+	// Growing to some MiB would copy them five times, to fresh memory, while calls wait.
+	u.encoded = make([]byte, 0, min(s.UnwrittenBytes(sp)/8*9, maxBytes))
 	for _, g := range [...]*generation{c.frozen, c.dirty} {
 		if g == nil {
 			continue
