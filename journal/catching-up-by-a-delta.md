@@ -124,6 +124,17 @@ A busy sender has about a third of a core to spare, and with three of seven away
 
 To skip the lookups for services' own keys would need a second attempt for every service that keeps a queue.
 
+## Runs with faults
+
+These had groups of three on four cores of a crowded machine, and are one run each. Every answer was right, and no call was refused.
+
+| | longest wait | level after |
+|---|---|---|
+| 52,000 calls a second on 71% of a core, 12 s away, and the leader killed 4 s after the return | 278 ms | 2.5 s |
+| `lost-zone`, with two groups and 15,000 calls a second | 235 ms | 2.2 s |
+| The same zone dies during the order, and returns after 100 ms | 572 ms | 3.0 s |
+| Four times: a follower returns, twice on an older disk, and 0.6 to 1 s later the whole group is killed | 7.2 s | |
+
 ## What is left
 
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
