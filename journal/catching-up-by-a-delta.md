@@ -126,7 +126,19 @@ To skip the lookups for services' own keys would need a second attempt for every
 
 ## Runs with faults
 
-These had groups of three on four cores of a crowded machine, and are one run each. Every answer was right, and no call was refused.
+On a quiet machine of 32 cores, with groups of 7, each workload was cut short after its last fault, and run once with a new seed. They didn't alternate with the release. Every answer was right, and no call was refused.
+Calls had become cheaper meanwhile, so 1.35 times the rate kept leaders only 70 to 75% busy, and 90% was not reached.
+
+| | longest wait | level after |
+|---|---|---|
+| `peak-return` | 59 ms, and 56 before the return | 1.5, 1.8 and 2.3 s |
+| `peak-return-leader`, at 1.35 times its rate | 197 ms | 1.5, 2.7 and 2.7 s |
+| `peak-leader`, likewise | 210 ms | |
+| `sick-leader` | 447 ms | |
+| `lost-zone` | 338 ms, and 285 at the return | 2.1 to 3.8 s, twelve at once |
+| Its zone dies during the order, and returns after 100 ms | 201 ms | 1.0 to 4.7 s |
+
+The next had groups of three on four cores of a crowded machine, and are one run each. Every answer was right, and no call was refused.
 
 | | longest wait | level after |
 |---|---|---|
