@@ -46,7 +46,9 @@ Groups of 7 on a quiet machine of 32 cores, with the order early and the traffic
 | `peak-freeze`: the median freeze; the stall above the control's | 16 to 19 ms | 5.2 ms; 8 ms | | 15 ms above |
 
 - **`storm` had become slow by its budget.** Its last move began only 8.8 s after the order, and with the new governor after 3.7. In the simulation a leader that is killed or cut off costs 60 copies 0.2 to 0.8 s. Its stall is the paused leader's: 1.3 s of the first run's were on that node.
-- **`drain-small` lost its gain** when its groups were taken for busy, to judge by mirrors of 0.5 s and more, so that many services went as copies. That line is now at two fifths of a group's time.
+- **`drain-small` varies most.** In the run of 6.9 s a tenth of the mirrors lasted over 0.5 s, so I took its groups to have been judged busy, and many services to have gone as copies. That line is now at two fifths of a group's time. The long mirrors went, but the order
+  then took 6.7 and 4.7 s, with stalls of 120 and 68 ms. Both slow runs were the first on a fresh machine, so no gain in time has been shown for that change.
+- **Twice the window for whole services,** in turns with those two: 4.8 and 4.2 s, with stalls of 90 and 93 ms, and a median freeze of 32 and 35 ms against 30 and 19. It was not kept, since callers come first.
 
 ## What stands in the way
 
