@@ -96,6 +96,7 @@ Only the first old run with one core refused calls, 7.6% of them. One run of the
 
 - The handler of faults writes to the guest's stack. With that exactly full, the process died. The meter keeps 8 MiB free, but the verifier doesn't check meters, so the handler now tests for room.
 - Tenants share stacks, so the generated calculations run on a poisoned one. Without the clearing of frames 282 of 500 fail, and without that of registers 80.
+- None of 2,000,000 such calculations differed from the interpreter, on one Xeon. They were not run again for wazero or arm64.
 - A group of real processes runs with both compilers, and needs both for each answer.
 - An instance takes 4 mappings, where it took 2. The most modules that a group may have take about 32,000 of Linux's 65,530, and 18 of its 128 TiB of addresses.
 - 4,889 functions, of Go, of C and tiny ones, count for just the stack that they did in 4810e2f4, and eight Go handlers use the same fuel. Two exceptions are in the changelog: this compiler really clears locals, and really has a slot for each operand.
