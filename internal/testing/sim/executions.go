@@ -54,6 +54,7 @@ func (m *member) Dropped() { m.tentative = nil }
 // catches a committed entry that was lost, and its index used again.
 func (m *member) checkTrace(e execution) {
 	if e.strayed {
+		m.group.strayLines = append(m.group.strayLines, e.drafts...)
 		if m.stray.since != 0 {
 			m.stray.index, m.stray.trace = e.index, e.trace
 			m.agrees()

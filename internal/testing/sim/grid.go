@@ -13,15 +13,17 @@ import (
 )
 
 type group struct {
-	id        grid.GroupID
-	oldDisks  int   // that it is told to tolerate in a power cut
-	founded   build // by which
-	members   []*member
-	traces    map[uint64]uint64 // by index
-	committed committed
-	diskShort bool // one of its disks has been nearly full
-	destroyed bool // with whatever it held
-	diverged  bool // what it sends has been forged, at any time
+	id       grid.GroupID
+	oldDisks int   // that it is told to tolerate in a power cut
+	founded  build // by which
+	members  []*member
+	traces   map[uint64]uint64 // by index
+	// strayLines have been committed by replicas that were made to stray.
+	strayLines []draft
+	committed  committed
+	diskShort  bool // one of its disks has been nearly full
+	destroyed  bool // with whatever it held
+	diverged   bool // what it sends has been forged, at any time
 
 	squeezes      int           // of its budget for modules, that have not been undone
 	squeezedUntil time.Duration // when the last was

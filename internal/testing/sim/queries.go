@@ -67,7 +67,9 @@ func (s *simulation) read(through *gateway, to *service, timeout time.Duration) 
 // if its handler is undone. It may be the only one that knows of the commit, and then the check waits for its peers.
 func (s *simulation) checkCommitted(to *service, shown testservice.Mark, by *group) {
 	committed, known := s.lines[lineID{to.address, shown.Line}]
-	if revivals := to.revivals; !known && slices.ContainsFunc(by.members, func(m *member) bool { return m.stray.since != 0 }) {
+	strayed := !known && slices.ContainsFunc(by.strayLines, func(d draft) bool { return d.service == to.address && d.head == shown })
+	if revivals := to.revivals; strayed && slices.ContainsFunc(by.members, func(m *member) bool { return m.stray.since != 0 }) {
+		s.count("query waits for a strayed replica's peers")
 		s.After(time.Millisecond, func() {
 			if to.revivals == revivals {
 				s.checkCommitted(to, shown, by)

@@ -56,7 +56,7 @@ var sdkCases = []struct{ scripts, want string }{
 
 	// A message's fuel is enough for about 4,000 keys.
 	{"put 3000 100 | get 3000 | scan", "done | done | done | 300000 300000"},
-	{"put 2200 1100 | get 2200 | scan", "done | done | done | 2420000 2420000"}, // to pay for each get twice would take 112% of the fuel
+	{"put 2380 1100 | get 2380 | scan", "done | done | done | 2618000 2618000"}, // in Go the gets take over 99% of the fuel
 }
 
 func expectSDKCase(t *testing.T, n int, outcomes []string) {

@@ -61,7 +61,9 @@ func TestAReturningFollowerCatchesUpWhileMovesKeepComing(t *testing.T) {
 		s.pass(5 * time.Second)
 		restart()
 		s.await(25*time.Second, s.unreadyReplicas)
-		s.pass(services * step)
+		for lag, end := s.lagOf(follower), s.Now()+services*step; s.Now() < end; s.pass(step) {
+			s.expect(lag() < time.Second, "the follower is ready, but a second behind")
+		}
 	})
 }
 
@@ -84,21 +86,30 @@ func leaveAFollowerBehind(t *testing.T, services int, latency, most time.Duratio
 				s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
 			})
 		}
-		type mark struct {
-			index uint64
-			at    time.Duration
-		}
-		var reached []mark // by the leader
+		lag := s.lagOf(follower)
 		for s.Now()-began < time.Duration(services)*step || len(s.listMoves(&apiv1.ListMovesRequest{Active: true})) > 0 {
 			s.expect(s.Now()-began < 2*time.Minute, "the moves have not ended")
 			s.pass(step)
-			reached = append(reached, mark{s.awaitLeader(g).replica.Health().Applied, s.Now()})
-			if i := slices.IndexFunc(reached, func(m mark) bool { return m.index > follower.replica.Health().Applied }); i >= 0 {
-				longest = max(longest, s.Now()-reached[i].at)
-			}
+			longest = max(longest, lag())
 		}
 		s.say("the moves took %v, and the follower was up to %v behind", s.Now()-began, longest)
 		s.expect(s.reached["event: waited for a copy"] > 0, "the follower was not left behind")
 		s.expect(longest < most, "the follower fell %v behind", longest)
 	})
+}
+
+// lagOf returns what tells, if it is called often, how long ago the leader was where a follower is.
+func (s *simulation) lagOf(follower *member) func() time.Duration {
+	type mark struct {
+		index uint64
+		at    time.Duration
+	}
+	var reached []mark // by the leader
+	return func() time.Duration {
+		reached = append(reached, mark{s.awaitLeader(follower.group).replica.Health().Applied, s.Now()})
+		if i := slices.IndexFunc(reached, func(m mark) bool { return m.index > follower.replica.Health().Applied }); i >= 0 {
+			return s.Now() - reached[i].at
+		}
+		return 0
+	}
 }
