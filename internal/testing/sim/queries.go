@@ -75,9 +75,17 @@ func (s *simulation) checkCommitted(to *service, shown testservice.Mark, by *gro
 				s.checkCommitted(to, shown, by)
 			}
 		})
-	} else if committed.mark != shown {
+	} else if committed.mark != shown && (known || !s.wroteBeforeRevival(to, shown)) {
 		s.fail("a query to %s shows a line %d that has not been committed", to.address, shown.Line)
 	}
+}
+
+// wroteBeforeRevival is true of the line with which a revived service begins again. If that is one which its backup lacks,
+// a later query is stale.
+func (s *simulation) wroteBeforeRevival(c *service, line testservice.Mark) bool {
+	return slices.ContainsFunc(slices.Concat(s.groups, s.gone), func(g *group) bool {
+		return s.lostLines[lostLine{lineID{c.address, line.Line}, authorship{g.id, line}}]
+	})
 }
 
 // readAll wants a healed grid to answer queries to every service.
