@@ -45,6 +45,8 @@ type cut struct {
 	lessons  *lessons
 	groups   []*cutGroup   // the registry last
 	steps    atomic.Uint64 // pages and objects since the last renewal
+
+	withTimeout func(context.Context, time.Duration) (context.Context, context.CancelFunc) // see Options.WithTimeout
 }
 
 // lessons are what a backup's failed cuts tell its next.
@@ -63,7 +65,7 @@ type cutGroup struct {
 }
 
 func newCut(g Grid, begun *apiv1.BackupResponse, o Options, learned *lessons) *cut {
-	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce}
+	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce, withTimeout: o.WithTimeout}
 	if c.holds, c.lessons = begun.HoldsAnswers, learned; o.Workers == 1 {
 		c.workers = 1
 	}
@@ -185,7 +187,7 @@ func (c *cut) log(ctx context.Context) error {
 	}
 	if err = c.eachGroup(ctx, hurried, step(apiv1.SnapshotRequest_STEP_CUT)); err != nil {
 		var cancel func()
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		ctx, cancel = c.withTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 	}
 	failures := make([]error, len(c.groups)) // one group's mustn't keep the others' clients waiting
@@ -234,7 +236,7 @@ func (c *cut) describe(ctx context.Context, g *cutGroup) error {
 func (c *cut) dropHolder(ctx context.Context, g *cutGroup) bool {
 	holders := g.holding()
 	if len(holders) > 0 {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		ctx, cancel := c.withTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 		g.setHolders(holders[1:])
 		_, _ = c.ask(ctx, g, holders[0], apiv1.SnapshotRequest_STEP_RELEASE) // or its lease runs out

@@ -36,6 +36,8 @@ type Options struct {
 	Nonce string
 	// Note is told of each setback, and Warn of what the operator should know though the backup goes on.
 	Note, Warn func(error)
+	// WithTimeout takes the place of context.WithTimeout in requests to the grid. It is for a simulation, whose grid has a clock of its own.
+	WithTimeout func(context.Context, time.Duration) (context.Context, context.CancelFunc)
 }
 
 const (
@@ -55,6 +57,9 @@ func Take(ctx context.Context, g Grid, p place.Place, o Options) (*Manifest, err
 	}
 	if o.Warn == nil {
 		o.Warn = func(error) {}
+	}
+	if o.WithTimeout == nil {
+		o.WithTimeout = context.WithTimeout
 	}
 	learned := &lessons{hold: firstHold}
 	for cuts := 1; ; cuts++ {

@@ -772,6 +772,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1544](P1544-revive-undid-an-upgrade-in-silence.md): `revive` undid an upgrade that was made while it ran, and didn't name it.
 - [P1560](P1560-a-restored-grid-was-ready-too-soon.md): `restore` said ready before the modules were compiled.
 - [S1561](S1561-budgets-still-stopped-a-revival.md): budgets for modules still stopped a revival.
+- [P2660](P2660-a-simulated-backup-read-the-real-clock.md): a simulated backup had a timeout on the real clock, so a seed ran in two ways.
 
 ## Suspicions, and what became of each
 

@@ -67,6 +67,7 @@ func (b *backups) take(within time.Duration) error {
 	var err error
 	taken.Manifest, err = backup.Take(context.Background(), b, b.place, backup.Options{
 		Workers: 1, ChunkBytes: 8 << 10, Nonce: fmt.Sprint("n", b.tries), Note: func(err error) { s.say("a backup's setback: %v", err) },
+		WithTimeout: withoutTimeout,
 	})
 	if errors.Is(err, backup.ErrInconsistent) {
 		s.fail("%w", err)
@@ -76,6 +77,11 @@ func (b *backups) take(within time.Duration) error {
 		b.last = taken
 	}
 	return err
+}
+
+// withoutTimeout keeps the real clock out of a backup. Its waits end at backups.until.
+func withoutTimeout(ctx context.Context, _ time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
 }
 
 var errBackupsOver = errors.New("the time for the backup has run out")
@@ -104,6 +110,9 @@ func (b *backups) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.Ba
 
 // Snapshot goes past the network. A page's version names Pebble's files, which differ from one replay to the next.
 func (b *backups) Snapshot(ctx context.Context, q *apiv1.SnapshotRequest) (*apiv1.SnapshotResponse, error) {
+	if _, timed := ctx.Deadline(); timed {
+		b.s.fail("a backup's %v has a deadline on the real clock, so the run may not replay", q.Step)
+	}
 	g, toLeader := b.s.group(grid.GroupID(q.Group)), q.Step == apiv1.SnapshotRequest_STEP_CUT
 	toLeader = toLeader || q.Step == apiv1.SnapshotRequest_STEP_HOLD || q.Step == apiv1.SnapshotRequest_STEP_RESUME
 	for b.s.Now() < b.until || q.Step == apiv1.SnapshotRequest_STEP_RELEASE {
