@@ -179,7 +179,7 @@ func (p *Puller) seekImage(l *pull) {
 	sender, shared := ownerOf(l.image.Pin), l.image.StateHash != 0
 	gone := l.senderForgot() && (!shared || bits.OnesCount(l.unknownTo) >= p.Replicas-1)
 	switch {
-	case gone || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt-p.slowSendersGrace(l, sender)):
+	case gone || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt-p.imageGrace(l, sender)):
 		p.Event("catch-up begun again")
 		l.dropImage()
 		l.refusals++

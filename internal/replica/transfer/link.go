@@ -41,6 +41,12 @@ func (p *Puller) slowSendersGrace(l *pull, sender int) time.Duration {
 	return staleIntervals * p.answerTime(p.senders(l), sender)
 }
 
+// imageGrace is how much longer a half-read image waits for such a sender, which may be dead. Only a series of slow answers earns
+// that: the first may have met a pause, and a sender that has its image needs but one step for a page.
+func (p *Puller) imageGrace(l *pull, sender int) time.Duration {
+	return max(0, p.slowSendersGrace(l, sender)-staleIntervals*p.longestUsualWait())
+}
+
 // noteAnswer is given every answer. Refusals count too, since a sender may have to give several before its first page.
 func (p *Puller) noteAnswer(from grid.NodeID, got page) {
 	now, before := p.World.Elapsed(), p.answerTime(from.Group, int(from.Index))

@@ -35,3 +35,21 @@ func TestManyAnswersThatMetOnePauseDoNotMakeTimeoutsLong(t *testing.T) {
 		t.Errorf("a page is given %v, and not %v", got, want)
 	}
 }
+
+// S2650: a sender that has died never says that its image is gone.
+func TestOnlyASeriesOfSlowAnswersKeepsAHalfReadImageLonger(t *testing.T) {
+	for answers, wantKept := range map[int]bool{1: false, 3: true} {
+		p := &Puller{Replicas: 5, World: nearWorld{}, Limits: &limits.Default().Transfer, Event: func(string) {}}
+		p.Self.Index = 1
+		for range answers {
+			p.end(0).link.slow[0].at = -12 * time.Second
+			p.noteAnswer(grid.NodeID{}, page{askedAt: -12 * time.Second})
+		}
+		l := &pull{heardAt: -p.Limits.ImageTimeout.Get()}
+		l.image = store.ImageID{Index: 1, StateHash: 1, Pin: 1 << 63}
+		p.seekImage(l)
+		if kept := l.image.Pin != 0; kept != wantKept {
+			t.Errorf("after %d late answers and then silence, the image is kept: %t", answers, kept)
+		}
+	}
+}
