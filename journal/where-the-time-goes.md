@@ -76,3 +76,8 @@ A catch-up by a delta took 5.3 s at the median and 11.6 s at the ninth decile, f
 4. Applying a call is over half of a replica's time, and decides whether a weak machine keeps up.
 
 The cluster was held for 18 minutes, which is 241 core-hours.
+
+## The question after those changes
+
+Since then copies give way only to a full disk or link, moves go in waves, an urgent large copy starts at once, and our own compiler has taken a fifth off a call. None of that was tried with two cores, packets or denied time.
+Do the moves now use the idle time, and what is their stall above a control's? The same grid answers that, with 12 generators so that a starved one has less to do.
