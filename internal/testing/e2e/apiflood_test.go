@@ -93,7 +93,7 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 	}
 	fill := strings.NewReplacer("ADDRESS", acme.address, "HASH", base64.StdEncoding.EncodeToString(sum))
 	methods := apiv1.File_api_v1_grid_proto.Services().Get(0).Methods()
-	overtaken := []string{"Upgrade", "SetAudience"} // by their own later copies, which gives 400 too
+	overtaken := []string{"Upgrade", "SetAudience", "SetSecret"} // by their own later copies, which gives 400 too
 	names := []string{"/metrics", "/v1/call/acme:0/who"}
 	for i := range methods.Len() {
 		names = append(names, string(methods.Get(i).Name()))

@@ -242,6 +242,7 @@ func TestARequestOutlivesItsGatewayUnlessItIsAtMostOnce(t *testing.T) {
 	u.startHeld(site, "own", "killed")
 	u.fault("kill", "gateway")
 	u.fault("restart", "gateway")
+	u.waitUntil("the gateway is back", u.healthy)
 	site.release()
 	u.expectOutcomes(site, "own", "killed", "lost 0  the gateway")
 }
