@@ -81,3 +81,54 @@ The cluster was held for 18 minutes, which is 241 core-hours.
 
 Since then copies give way only to a full disk or link, moves go in waves, an urgent large copy starts at once, and our own compiler has taken a fifth off a call. None of that was tried with two cores, packets or denied time.
 Do the moves now use the idle time, and what is their stall above a control's? The same grid answers that, with 12 generators so that a starved one has less to do.
+
+## The order, at aff6f49d
+
+One run, as above, on other machines that were denied about as much. The generators were late by 10 ms at p99. Every answer was right. 0.6% of the calls were refused, all in the traffic's first 4 s, and none during the order.
+
+| | b4b881b5 | aff6f49d | the limit |
+|---|---|---|---|
+| 499 moves; all but the hottest service | 68 s; 41 s | 46 s; 36 s | 0.9 s |
+| the move of 3.7 GiB | 101 s | **124 s** | 7.4 s |
+| a call before the order: the typical one; the slowest 1% | 125; 358 ms | 106; 220 ms | 15 ms |
+| a call in the order's first 20 s | 190 ms; 0.3 to 2.2 s | 120 ms; 0.2 to 1.5 s | 15 ms |
+| the stall: the median move's; the longest | not measured | 0.85 s; 2.0 s | |
+| the longest freeze | 1.1 s | 0.2 s | |
+| CPU for a call, over all nodes | 197 µs | 167 µs | |
+
+**The stall above the control's is not known.** The control ran, but I gave the machines back half a minute before its report was written. One generator's log of it is left. In the order's 20 s the median second's p99 was 524 ms, against 451 in the control, and
+the worst second's 1.5 s against 1.4. The control also refused calls then. So on these machines the stalls are mostly not the moves' doing: the commonest cause that was found was one group's threads waiting for a CPU.
+
+| s after the order | half of the groups | 90% | the last | half of the moves | 90% |
+|---|---|---|---|---|---|
+| their moves have left the queue | 1.4 | 1.6 | 1.6 | 0.7 | 1.3 |
+| are copied | 20.3 | 35.2 | 120.1 | 3.0 | 16.8 |
+| are committed | 20.4 | 35.4 | 120.1 | 3.2 | 16.9 |
+| have ended | 20.9 | 36.0 | 123.6 | 3.3 | 17.4 |
+
+So the long tail is 88 s. These are the means before the order, and until 90% of the groups had finished:
+
+| cores, of 2 | computing | in the kernel: sending, writing | denied | idle | time with a wait for the disk | sent; written, MiB/s |
+|---|---|---|---|---|---|---|
+| leaders | 0.62 → 0.65 | 0.60 → 0.59 | 0.15 → 0.12 | 0.64 → 0.64 | 4 → 3% | 21 → 22; 17 → 16 |
+| followers | 0.53 → 0.55 | 0.47 → 0.48 | 0.26 → 0.24 | 0.74 → 0.73 | 6 → 5% | 5 → 6; 16 → 16 |
+| the hot group's followers | 0.73 → 0.77 | 0.49 → 0.58 | 0.22 → 0.20 | 0.56 → 0.45 | 7 → 4% | 9 → 21; 34 → 22 |
+| the followers that send the 3.7 GiB | 0.59 → 0.59 | 0.53 → 0.56 | 0.35 → 0.37 | 0.53 → 0.48 | 9 → 9% | 7 → 19; 25 → 22 |
+| those that take it | 0.49 → 0.53 | 0.47 → 0.57 | 0.52 → 0.46 | 0.53 → 0.44 | 7 → 6% | 4 → 5; 11 → 21 |
+
+The queue is gone: every move had begun after 1.6 s. **But the copies still wait, and now mostly for their senders.** Where they had most to do, they took a tenth to a fifth of the idle time.
+
+| the last ones | why |
+|---|---|
+| 3.7 GiB, 124 s | It went at about 16 MiB/s under the traffic. Its receivers' share was about a quarter, and its senders made them rest after nearly every page. With no traffic it reached 100 MiB/s, and writing then took three quarters of a receiver's time. |
+| the hottest service, 46 s | It began at once, and shared its source's six senders with 154 other moves. Those sent 12 MiB/s more each, and the group had 2.9 GiB to send. |
+| services of up to 12 MiB between the two hot groups, 33 to 36 s | They had the same senders, and little load, so they came last. |
+
+## What stands in the way
+
+- **A replica's budget is the time in which it applies no entry.** On two cores that is about a quarter of the time, while a quarter to a third of both cores is idle. And a lane is charged for the time in which it waits for a CPU. The cure is to count idle cores, and to charge CPU time.
+- **A hot source sends each byte seven times.** At the rate that it reached, 2.9 GiB take 40 s, and 415 MiB would take 6. The destination's replicas should pass pages on.
+- **A receiver writes through the page cache,** which holds a lone copy to about 100 MiB/s on these machines.
+- **Half of a machine's used time is the kernel's,** before any move. That includes the tunnel, so a real network would show less.
+
+The cluster was held for 17 minutes, which is 230 core-hours.
