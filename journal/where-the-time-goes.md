@@ -126,7 +126,7 @@ The queue is gone: every move had begun after 1.6 s. **But the copies still wait
 
 ## What stands in the way
 
-- **A replica's budget is the time in which it applies no entry.** On two cores that is about a quarter of the time, while a quarter to a third of both cores is idle. And a lane is charged for the time in which it waits for a CPU. The cure is to count idle cores, and to charge CPU time.
+- **A replica's budget is the time in which it applies no entry.** That left a share of about a quarter, while a quarter to a third of both cores was idle. By the code, a lane is also charged while it waits for a CPU. The next thing to try is to count idle cores, and to charge CPU time.
 - **A hot source sends each byte seven times.** At the rate that it reached, 2.9 GiB take 40 s, and 415 MiB would take 6. The destination's replicas should pass pages on.
 - **A receiver writes through the page cache,** which holds a lone copy to about 100 MiB/s on these machines.
 - **Half of a machine's used time is the kernel's,** before any move. That includes the tunnel, so a real network would show less.
