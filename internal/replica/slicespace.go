@@ -45,7 +45,7 @@ func (c *streamSender) fit(k *link, slice []byte) (data []byte, fits bool) {
 	switch {
 	case c.fitsOverdue(k, whole, c.r.disk.streams):
 		return take(slice, whole)
-	case c.fitsOverdue(k, k.least, 0):
+	case c.fitsLeast(k):
 		return take(less, k.least)
 	}
 	return nil, false
@@ -77,6 +77,23 @@ func (c *streamSender) fitsOverdue(k *link, w weight, streams int64) bool {
 	return overdue && c.l.hasSpaceBeside(n, streams)
 }
 
+// fitsLeast reports whether a refused slice is to be taken in its smallest form. Small outcomes are counted twice at the size of their
+// records, which is far more than they take, and a group that takes nothing may never have more space. So one that still has
+// half of its reserve counts them as they are in the end: their records leave clients' calls their space, and the slice itself,
+// which is in the log only until the next checkpoint, has to fit beside those as any message does.
+func (c *streamSender) fitsLeast(k *link) bool {
+	w := k.least
+	if c.fitsOverdue(k, w, 0) {
+		return true
+	}
+	halfLeft := c.l.observations.majorityUsage().Allows(diskspace.Outcome)
+	return halfLeft && w.rank == diskspace.SmallOutcome && c.r.limits.SpaceTimeout.Reached(c.r.world.Elapsed()-k.refusedAt) &&
+		c.l.hasSpaceBeside(once(diskspace.SmallOutcome, w.bytes), 0) && c.l.hasSpaceBeside(once(diskspace.Message, w.bytes+w.length), 0)
+}
+
+// once returns the need of bytes that are not there twice while a checkpoint is written.
+func once(rank diskspace.Rank, bytes int) need { return need{rank, (bytes + 1) / 2} }
+
 // mutual reports whether more than so much of our own waits for a peer that takes nothing.
 func (c *streamSender) mutual(k *link, least int64) bool {
 	bytes := int64(k.waiting)
@@ -88,7 +105,7 @@ func (c *streamSender) mutual(k *link, least int64) bool {
 
 // mayTake reports whether the slice that was last refused, if any, is worth asking for again.
 func (c *streamSender) mayTake(k *link) bool {
-	return c.l.hasSpaceFor(k.refused) || c.fitsOverdue(k, k.least, 0)
+	return c.l.hasSpaceFor(k.refused) || c.fitsLeast(k)
 }
 
 func (c *streamSender) refusing() bool {

@@ -23,6 +23,20 @@ In all five, the group that refused had 126 to 176 kB left, and was charged for 
 `TestTwoFullGroupsTakeTheirLastOutcomesWithAnySeed` passed by the same luck: at b4b881b5 it failed for 2 of 24 other seeds, and later for 3 of its own, whose refusing groups had 70 to 140 kB left.
 Its disks now give the space back too, and 96 of 96 seeds drain.
 
+**On disks that do give the space back** it could still happen, and did with 272 and 350 calls in `TestTwoFullGroupsDrainWhateverEachHasForTheOther`. Old tables are compacted there only under 544 KiB, and a real store doesn't compact on demand either.
+The refusing groups had 544 and 588 KiB, and asked for 700 and 620: the 320 that small outcomes must leave, and twice the size of their records. They took nothing, so they wrote nothing, and no compaction ever came.
+But it is the slice that is in the log, and the records are written once. A group with half of its reserve now counts a slice that has waited for 5 s in that way (`fitsLeast`).
+Of 404 runs, with 272, 310, 350 and 390 calls and the seeds 270 to 370:
+
+| build | stood still so | otherwise |
+|---|---|---|
+| 7eb1bd77 | 4 | 1 |
+| 59928a7c | 8 | 1 |
+| with `fitsLeast` | 0 | 1 |
+
+Those counts are too small to blame a change between the first two. Outcomes whose records take over 224 KiB, which is over 400 calls here, can still fall in the gap.
+The other case is 390 calls with seed 366, and is not mended: the refusing group's checkpoint waits for space, with 533 KiB of live tables and 183 of log. Why it isn't cut again was not traced.
+
 **The test.** `TestTwoFullGroupsDrainThoughTheirDisksFreeNoOldTable`, in `sim`, is expected to fail.
 
 **Found by** the developer who fixed S29, in sweeps of its scenario.
