@@ -219,6 +219,7 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [one-machine-after-the-profiles](one-machine-after-the-profiles.md): ten measurements on 32 cores, two of them beside 6f67fbe1, and two figures that got worse.
 - [the-last-comparison](the-last-comparison.md): the present build beside the released one and the first working one, and its other workloads on one machine.
 - [what the fixes of format 26 cost](what-the-fixes-of-format-26-cost.md): `throughput` beside a3ed2929.
+- [figures-of-format-27](figures-of-format-27.md): cooling, large orders and faults, beside 4810e2f4.
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
