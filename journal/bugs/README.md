@@ -774,6 +774,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1560](P1560-a-restored-grid-was-ready-too-soon.md): `restore` said ready before the modules were compiled.
 - [S1561](S1561-budgets-still-stopped-a-revival.md): budgets for modules still stopped a revival.
 - [P2660](P2660-a-simulated-backup-read-the-real-clock.md): a simulated backup had a timeout on the real clock, so a seed ran in two ways.
+- [P2680](P2680-a-clock-a-little-behind-hid-a-calls-entry.md): a leader whose clock was a little behind left a slow call unexplained.
 
 ## Suspicions, and what became of each
 

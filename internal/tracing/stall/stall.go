@@ -128,6 +128,25 @@ func (r *replay) explain() []Share {
 			best, fits = shares, true
 		}
 	}
+	if !fits && paths[0].lost && !r.call.FromService {
+		return r.allowForClock(g, best)
+	}
+	return best
+}
+
+// clockError is how far behind ours a node's timeline may be. A round trip can't show less than it takes itself.
+const clockError = 10 * time.Millisecond
+
+// allowForClock is for a call whose trail was lost. The entry that took it may seem to come just before its start.
+func (r *replay) allowForClock(g *group, best []Share) []Share {
+	for _, e := range g.proposedFrom(r.call.Start.Add(-clockError)) {
+		if e.proposed >= r.call.Start {
+			break
+		}
+		if p := r.follow(g, e, guess{}); p.endsInTime() && timeIn(p.charge(), Unexplained) < timeIn(best, Unexplained) {
+			best = p.charge()
+		}
+	}
 	return best
 }
 

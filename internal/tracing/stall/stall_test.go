@@ -85,6 +85,8 @@ func TestExplain(t *testing.T) {
 		"the call just missed the last quick entry": {
 			alone(logged(1, 98, 101, 102, 103), logged(2, 101, 104, 199, 200)), map[Stage]int{Unexplained: 1, Queue: 3, Flush: 95, Apply: 1},
 		},
+		"a leader whose clock is a little behind": {alone(logged(1, 97, 99, 199, 200)), map[Stage]int{Flush: 99, Apply: 1}},
+		"an entry from long before the call":      {alone(logged(1, 70, 80, 199, 200)), map[Stage]int{Unexplained: 100}},
 		"a slow entry that ends too late is not blamed": {
 			alone(logged(1, 100, 102, 104, 105), logged(2, 103, 106, 299, 300)), map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
 		},
