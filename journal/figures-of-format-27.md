@@ -74,3 +74,15 @@ They ran for 17 and 15 s, and the release for 35 and 21 s. Three of the release'
 | `storm` | the order, s | 7.3, 6.3, 6.1 | 5.2, 4.1\*, 4.2 | 4: **missed** |
 | | stall, ms | 2515, 1894, 1905 | 1157, 1389\*, 1193 | 1,000: **missed** |
 | | largest replica, MiB | 374, 380, 372 | 442, 430\*, 424 | 1,024: met |
+
+## A second series of `busy-order`
+
+It asked whether the shorter stints of 1f33db3f do harm. The traffic was cut to 23 s, there was no control, and the two builds alternated. None refused a call.
+
+| | 4545b859 | with 1f33db3f undone |
+|---|---|---|
+| longest wait, ms | 150, 61, 86 | 220, 131, 70 |
+| bystanders' p99 | 3.6, 1.6, 1.9× | 4.6, 3.5, 1.6× |
+| the large order, s | 18.3, 8.9, 10.4 | 15.7, 22.8, 9.4 |
+
+Undoing it gains nothing that shows, so it stays. The three worst runs were the three in which the shared disk's flushes were slow.
