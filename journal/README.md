@@ -168,6 +168,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 ### Operating
 
+- [groups-of-other-sizes](groups-of-other-sizes.md): how a node knows another group's size, and why a guess that is too low does no harm.
 - [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
 - [patches in backups](patches-in-backups.md): why a few writes made a backup store nearly everything again.
 - [the pace of a backup](the-pace-of-a-backup.md): what a backup costs callers, and how it gives way to them.

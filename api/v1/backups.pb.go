@@ -264,14 +264,15 @@ func (x *FinishedBackup) GetBegan() *timestamppb.Timestamp {
 }
 
 type BackupResponse struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Status       *BackupStatus          `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Now          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
-	Groups       []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"` // that are not retired
-	Retired      []uint32               `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
-	Replicas     uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"` // in every group
-	Formats      string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
-	HoldsAnswers bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        *BackupStatus          `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Now           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
+	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"` // that are not retired
+	Retired       []uint32               `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	Replicas      uint32                 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`                                         // in the registry, and in every group if group_replicas is empty
+	GroupReplicas []uint32               `protobuf:"varint,870,rep,packed,name=group_replicas,json=groupReplicas,proto3" json:"group_replicas,omitempty"` // in each of groups
+	Formats       string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
+	HoldsAnswers  bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
 	// Of the services that lost_group has or had, by their ids, in order:
 	Imported      []uint32             `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
 	WithSource    []uint32             `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
@@ -345,6 +346,13 @@ func (x *BackupResponse) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *BackupResponse) GetGroupReplicas() []uint32 {
+	if x != nil {
+		return x.GroupReplicas
+	}
+	return nil
 }
 
 func (x *BackupResponse) GetFormats() string {
@@ -1134,13 +1142,14 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xc0\x03\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xe8\x03\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x18\n" +
 	"\aretired\x18\x04 \x03(\rR\aretired\x12\x1a\n" +
-	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x18\n" +
+	"\breplicas\x18\x05 \x01(\rR\breplicas\x12&\n" +
+	"\x0egroup_replicas\x18\xe6\x06 \x03(\rR\rgroupReplicas\x12\x18\n" +
 	"\aformats\x18\x06 \x01(\tR\aformats\x12$\n" +
 	"\rholds_answers\x18\xa0\x06 \x01(\bR\fholdsAnswers\x12\x1b\n" +
 	"\bimported\x18\xa1\x06 \x03(\rR\bimported\x12 \n" +

@@ -1625,6 +1625,7 @@ type Group struct {
 	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	Backup        string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`       // from which its services were revived, if they were
 	Signature     []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // of its retirement, once that has begun
+	Replicas      uint32                 `protobuf:"varint,870,opt,name=replicas,proto3" json:"replicas,omitempty"`  // 0 if the registry has not been told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1700,13 @@ func (x *Group) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Group) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
 }
 
 type Replica struct {
@@ -2586,14 +2594,15 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x02 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa7\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc4\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
-	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"\x8e\x01\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x1b\n" +
+	"\breplicas\x18\xe6\x06 \x01(\rR\breplicas\"\x8e\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +

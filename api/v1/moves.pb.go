@@ -781,10 +781,11 @@ type OrderResponse struct {
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"` // 0 for a dry run, or if all was refused or staged already
 	Moves         []*Move                `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`  // those accepted; in a dry run they have no id
 	Refusals      []*Refusal             `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	Forecast      *Forecast              `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`  // for a dry run
-	Repeated      bool                   `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"` // the key was known
-	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"` // give this as changed_since to follow the moves from here
-	Preview       uint64                 `protobuf:"fixed64,7,opt,name=preview,proto3" json:"preview,omitempty"`  // for a dry run: see OrderRequest
+	Forecast      *Forecast              `protobuf:"bytes,4,opt,name=forecast,proto3" json:"forecast,omitempty"`   // for a dry run
+	Repeated      bool                   `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`  // the key was known
+	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`  // give this as changed_since to follow the moves from here
+	Preview       uint64                 `protobuf:"fixed64,7,opt,name=preview,proto3" json:"preview,omitempty"`   // for a dry run: see OrderRequest
+	Warnings      []string               `protobuf:"bytes,870,rep,name=warnings,proto3" json:"warnings,omitempty"` // of moves to a smaller group. A dry run has them in its forecast
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +869,13 @@ func (x *OrderResponse) GetPreview() uint64 {
 	return 0
 }
 
+func (x *OrderResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -934,7 +942,7 @@ type Forecast struct {
 	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Time          *durationpb.Duration   `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	Groups        []*GroupForecast       `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // of destinations that would be overloaded or are not well, staged copies that would be dropped, and what is unknown
+	Warnings      []string               `protobuf:"bytes,320,rep,name=warnings,proto3" json:"warnings,omitempty"` // of destinations that are smaller, would be overloaded or are not well, staged copies that would be dropped, and what is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2417,7 +2425,7 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05stage\x18\xc0\x02 \x01(\bR\x05stage\x12\x18\n" +
 	"\apreview\x18\t \x01(\x06R\apreview\x12\x18\n" +
 	"\arevival\x18\n" +
-	" \x01(\bR\arevival\"\x85\x02\n" +
+	" \x01(\bR\arevival\"\xa2\x02\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +
@@ -2425,7 +2433,8 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x01(\v2\x15.meridian.v1.ForecastR\bforecast\x12\x1a\n" +
 	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x18\n" +
-	"\apreview\x18\a \x01(\x06R\apreview\"O\n" +
+	"\apreview\x18\a \x01(\x06R\apreview\x12\x1b\n" +
+	"\bwarnings\x18\xe6\x06 \x03(\tR\bwarnings\"O\n" +
 	"\aRefusal\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12\x16\n" +

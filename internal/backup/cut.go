@@ -37,14 +37,13 @@ const (
 
 // A cut is the snapshots that replicas hold for one backup.
 type cut struct {
-	grid     Grid
-	number   uint64
-	replicas int
-	workers  int
-	holds    bool // the grid can hold answers
-	lessons  *lessons
-	groups   []*cutGroup   // the registry last
-	steps    atomic.Uint64 // pages and objects since the last renewal
+	grid    Grid
+	number  uint64
+	workers int
+	holds   bool // the grid can hold answers
+	lessons *lessons
+	groups  []*cutGroup   // the registry last
+	steps   atomic.Uint64 // pages and objects since the last renewal
 
 	withTimeout func(context.Context, time.Duration) (context.Context, context.CancelFunc) // see Options.WithTimeout
 }
@@ -58,6 +57,7 @@ type lessons struct {
 
 type cutGroup struct {
 	id       grid.GroupID
+	replicas int
 	snapshot *apiv1.GroupSnapshot
 
 	mu      sync.Mutex
@@ -65,12 +65,16 @@ type cutGroup struct {
 }
 
 func newCut(g Grid, begun *apiv1.BackupResponse, o Options, learned *lessons) *cut {
-	c := &cut{grid: g, number: begun.Status.LastCut, replicas: int(begun.Replicas), workers: groupsAtOnce, withTimeout: o.WithTimeout}
+	c := &cut{grid: g, number: begun.Status.LastCut, workers: groupsAtOnce, withTimeout: o.WithTimeout}
 	if c.holds, c.lessons = begun.HoldsAnswers, learned; o.Workers == 1 {
 		c.workers = 1
 	}
-	for _, id := range append(begun.Groups, uint32(grid.Registry)) {
-		c.groups = append(c.groups, &cutGroup{id: grid.GroupID(id)})
+	for i, id := range append(begun.Groups, uint32(grid.Registry)) {
+		g := &cutGroup{id: grid.GroupID(id), replicas: int(begun.Replicas)}
+		if i < len(begun.GroupReplicas) {
+			g.replicas = int(cmp.Or(begun.GroupReplicas[i], begun.Replicas))
+		}
+		c.groups = append(c.groups, g)
 	}
 	return c
 }
@@ -124,9 +128,9 @@ func (c *cut) prepare(ctx context.Context, g *cutGroup) (err error) {
 		}
 	}
 	var leaders, doubtful []uint32
-	wanted := min(2, max(1, grid.Minority(c.replicas)))
-	for turn := 0; turn < c.replicas && len(g.holding()) < wanted; turn++ {
-		replica := uint32((int(g.id) + c.replicas - 1 - turn) % c.replicas)
+	wanted := min(2, max(1, grid.Minority(g.replicas)))
+	for turn := 0; turn < g.replicas && len(g.holding()) < wanted; turn++ {
+		replica := uint32((int(g.id) + g.replicas - 1 - turn) % g.replicas)
 		_, lagged := c.lessons.laggard.Load(g.node(replica))
 		var role *apiv1.SnapshotResponse
 		switch role, err = c.ask(ctx, g, replica, apiv1.SnapshotRequest_STEP_UNSPECIFIED); {

@@ -52,9 +52,9 @@ type Manifest struct {
 	ID       string    `json:"id"`   // it begins with a number that counts the place's backups, so no clock decides which is newest
 	Grid     string    `json:"grid"` // see apiv1.BackupStatus
 	Began    time.Time `json:"began"`
-	Formats  string    `json:"formats"` // of the build whose state it holds
-	Replicas int       `json:"replicas"`
-	Groups   []Group   `json:"groups"` // in order, and so the registry last
+	Formats  string    `json:"formats"`  // of the build whose state it holds
+	Replicas int       `json:"replicas"` // in the registry, and in each group that names no other number
+	Groups   []Group   `json:"groups"`   // in order, and so the registry last
 	Retired  []uint32  `json:"retired,omitempty"`
 	History  string    `json:"history,omitempty"` // see history.go
 	Cut      uint64    `json:"cut,omitempty"`
@@ -64,6 +64,7 @@ type Manifest struct {
 // A Group is one group's part of a backup.
 type Group struct {
 	Group      grid.GroupID `json:"group"`
+	Replicas   int          `json:"replicas,omitempty"`
 	Services   int          `json:"services"`
 	Bytes      int64        `json:"bytes"`       // of its pairs
 	AddedBytes int64        `json:"added_bytes"` // that this backup has added to the place for it
@@ -76,6 +77,17 @@ func (m *Manifest) Total() (total Group) {
 		total.Services, total.Bytes, total.AddedBytes = total.Services+g.Services, total.Bytes+g.Bytes, total.AddedBytes+g.AddedBytes
 	}
 	return total
+}
+
+// OtherSizes returns the groups that had more or fewer replicas than the registry.
+func (m *Manifest) OtherSizes() map[grid.GroupID]int {
+	sizes := map[grid.GroupID]int{}
+	for _, g := range m.Groups {
+		if g.Replicas != 0 && g.Replicas != m.Replicas {
+			sizes[g.Group] = g.Replicas
+		}
+	}
+	return sizes
 }
 
 // GroupNumbers returns how many numbers the grid had given its groups. Those of retired ones stay taken.

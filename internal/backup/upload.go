@@ -240,7 +240,7 @@ func (u *upload) add(c chunk, addedBytes int64) {
 }
 
 func (u *upload) finish(ctx context.Context, x *index) (Group, error) {
-	g := Group{Group: u.group.id}
+	g := Group{Group: u.group.id, Replicas: u.group.replicas}
 	for _, s := range u.group.snapshot.Spaces {
 		if x.Spaces = append(x.Spaces, serviceSpace{s.Service, s.Address, s.Epoch, s.Move, store.SpaceID(s.Space)}); s.Move == 0 {
 			g.Services++

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ type ordering struct {
 	rate   sizeFlag
 
 	intent intent // holds the key that was made up, if that is kept
+	warned []string
 }
 
 func (o *ordering) addFlags(cmd *cobra.Command) {
@@ -167,14 +169,18 @@ func (o *ordering) pursue(ctx context.Context, r *remote, goal *apiv1.PlanReques
 		r.note("%s", note)
 	}
 	if !o.forecasts() { // which shows them itself
-		warn(r, plan)
+		o.warn(r, plan.GetForecast().GetWarnings())
 	}
 	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves, KeepOthers: plan.KeepOthers, Goal: goalName(goal)})
 }
 
-func warn(r *remote, plan *apiv1.PlanResponse) {
-	for _, warning := range plan.GetForecast().GetWarnings() {
-		r.note("Warning: %s.", warning)
+// warn says each thing once, though both a plan and its order may bring it.
+func (o *ordering) warn(r *remote, warnings []string) {
+	for _, warning := range warnings {
+		if !slices.Contains(o.warned, warning) {
+			o.warned = append(o.warned, warning)
+			r.note("Warning: %s.", warning)
+		}
 	}
 }
 
@@ -280,6 +286,7 @@ func (o *ordering) conclude(ctx context.Context, r *remote, answer *apiv1.OrderR
 
 // await brings an order's moves up to their ends, unless the operator won't wait.
 func (o *ordering) await(ctx context.Context, r *remote, answer *apiv1.OrderResponse) error {
+	o.warn(r, answer.Warnings)
 	if answer.Repeated && o.key != "" {
 		r.note("The grid already has this order, as number %d.", answer.Order)
 	}

@@ -239,6 +239,7 @@ func plannedConfig(cmd *cobra.Command, plan *provision.Plan) (config client.Conf
 func addGroupCommand() *cobra.Command {
 	var hosts hostFlags
 	var join string
+	var replicas int
 	cmd := &cobra.Command{
 		Use:   "add-group",
 		Short: "Add a group to a running grid",
@@ -248,20 +249,31 @@ For a provisioned one it takes two steps, so that no service is placed on a grou
 isn't running: --hosts writes the new nodes' folders, and once they run, --join lets them in.
 Both ask the running grid first, so that no group's number is given out twice.
 
+Groups may differ in size. New services go to the largest, and neither rebalance nor the
+autopilot moves one to a smaller group. The registry keeps the size that it began with.
+
 If it times out or is interrupted, run it again within a day: it goes on with the same group.`,
 		Example: `  meridian add-group
+  meridian add-group --replicas 5
   meridian add-group --dir grid --hosts-file more-hosts
   meridian add-group --dir grid --join 3`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			plan, err := provision.Open(gridDir(cmd))
-			switch {
+			switch sized := cmd.Flags().Changed("replicas"); {
 			case err != nil:
 				return err
+			case join != "" && sized:
+				return misuse(cmd, errors.New("--join takes no --replicas: the group got its size when its folders were written"))
 			case join != "":
 				return joinGroup(cmd, plan, join)
-			case plan.Local():
-				return addLocalGroup(cmd, plan)
+			case !sized:
+				replicas = plan.Grid.Size(grid.Registry)
+			}
+			if err := topology.CheckSize(replicas); err != nil {
+				return misuse(cmd, fmt.Errorf("--replicas: %w", err))
+			} else if plan.Local() {
+				return addLocalGroup(cmd, plan, replicas)
 			}
 			var given provision.Zoning
 			machines, err := hosts.read(cmd, &given)
@@ -275,8 +287,8 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
-				begun := intentIn(gridDir(cmd), "add-group", machines)
-				group, err := c.addGroup(ctx, cmd, machines, begun)
+				begun := intentIn(gridDir(cmd), "add-group", machines, replicas)
+				group, err := c.addGroup(ctx, cmd, replicas, machines, begun)
 				if err != nil {
 					return adviseOnZones(fmt.Errorf("no group was added: %w", apiError{err}))
 				}
@@ -286,12 +298,13 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 		},
 	}
 	hosts.add(cmd)
+	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas in the new group (default: as many as in the registry)")
 	cmd.Flags().StringVar(&join, "join", "", "let in this group, whose nodes are now running")
 	return cmd
 }
 
 // addGroup goes on with the group of an unfinished run, if the registry has reserved its number for that run's key.
-func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, machines []string, begun intent) (grid.GroupID, error) {
+func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, replicas int, machines []string, begun intent) (grid.GroupID, error) {
 	name, key, _ := strings.Cut(begun.recall(), " ")
 	if group, err := grid.ParseGroup(name); err == nil && slices.Contains(provision.MissingGroups(&c.plan.Grid, c.listed), group) {
 		if err := c.plan.ReserveGroup(ctx, c.api, group, key); err == nil {
@@ -301,7 +314,7 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, machines []strin
 			return 0, err
 		}
 	}
-	return c.plan.AddGroup(machines, func(group grid.GroupID) error {
+	return c.plan.AddGroupOf(replicas, machines, func(group grid.GroupID) error {
 		key := rand.Text()
 		if err := begun.begin(fmt.Sprint(group, " ", key)); err != nil {
 			return err
@@ -310,11 +323,17 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, machines []strin
 	})
 }
 
-func reportGroup(cmd *cobra.Command, group grid.GroupID) error {
-	return report(cmd, map[string]any{"group": group}, `Group %v is part of the grid. "meridian rebalance --even services" gives it work.`, group)
+func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, replicas int) error {
+	then, registry := `"meridian rebalance --even services" gives it work.`, plan.Grid.Size(grid.Registry)
+	if replicas > registry {
+		then = fmt.Sprintf(`New services go to the largest groups, and "meridian drain" empties a smaller one. The registry keeps its %s.`, counted(registry, "replica"))
+	} else if replicas < registry {
+		then = "While larger groups take services, it gets only those that you name it for, and those of groups as small."
+	}
+	return report(cmd, map[string]any{"group": group, "replicas": replicas}, "Group %v is part of the grid. %s", group, then)
 }
 
-func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {
+func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, replicas int) error {
 	g, err := openLocal(cmd, namedEndpoints(cmd), "hosts", "hosts-file")
 	if err != nil {
 		return err
@@ -327,18 +346,22 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan) error {
 	begun := intentIn(gridDir(cmd), "add-group")
 	group, err := grid.ParseGroup(begun.recall())
 	resumes := err == nil && len(plan.Grid.Group(group)) > 0
+	if size := plan.Grid.Size(group); resumes && size != replicas {
+		return advise(fmt.Errorf("an earlier run was interrupted while it added group %v, of %s", group, counted(size, "replica")),
+			`Finish that first: "meridian add-group --replicas %d".`, size)
+	}
 	if resumes {
 		err = g.FinishGroup(ctx, group)
 	}
 	if resumes && !errors.Is(err, localgrid.ErrOvertaken) {
 		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
 	} else if err = begun.begin(fmt.Sprint(slices.Max(plan.Grid.Groups()) + 1)); err == nil {
-		group, err = g.AddGroup(ctx)
+		group, err = g.AddGroupOf(ctx, replicas)
 	}
 	if err != nil {
 		return err
 	}
-	return begun.endUnless(reportGroup(cmd, group))
+	return begun.endUnless(reportGroup(cmd, plan, group, replicas))
 }
 
 func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
@@ -358,7 +381,7 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	if err != nil {
 		return apiError{err}
 	}
-	return reportGroup(cmd, group)
+	return reportGroup(cmd, plan, group, plan.Grid.Size(group))
 }
 
 func replaceCommand() *cobra.Command {

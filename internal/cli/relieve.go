@@ -113,7 +113,7 @@ func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
 		}
 		moves := state.Plan.GetMoves()
 		if len(moves) > 0 {
-			warn(r, state.Plan)
+			o.warn(r, state.Plan.GetForecast().GetWarnings())
 			if err := o.drainSome(ctx, r, group, moves); err != nil {
 				return advise(err, "Group %d is still draining. Run \"meridian drain %[1]d\" again, or give up with --undo.", group)
 			}

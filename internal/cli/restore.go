@@ -62,7 +62,7 @@ later with "meridian trust-clocks". If you do it now, the restore takes at least
 			release = sync.OnceFunc(release)
 			defer release()
 			if spec.Groups = m.GroupNumbers(); !f.Changed("replicas") {
-				spec.Replicas = m.Replicas
+				spec.Replicas, spec.OtherSizes = m.Replicas, m.OtherSizes()
 			}
 			vouched, err := vouchForRestore(cmd, from, m, clocksAreRight)
 			if err != nil {
@@ -96,6 +96,7 @@ later with "meridian trust-clocks". If you do it now, the restore takes at least
 				return adviseOnDamage(elsewhere.RunE(cmd, nil))
 			}
 			local.Dir, local.Groups, local.Replicas, local.OldDisks, local.Furnish = gridDir(cmd), spec.Groups, spec.Replicas, spec.OldDisks, spec.Furnish
+			local.OtherSizes = spec.OtherSizes
 			if local.Port, local.Partly = gatewayPort, true; f.Changed("port") {
 				local.Port = spec.Port
 			}

@@ -36,7 +36,9 @@ handlers may trap or take long.
 
 In a rollout seed the grid also switches to other builds, and faults strike at
 the steps of that. In a class seed the instances of a class are called, moved,
-migrated and destroyed. In an egress seed services send requests to a simulated web.`,
+migrated and destroyed. In an egress seed services send requests to a simulated web.
+
+From seed 1000000000 on, in every kind, the groups differ in size.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,

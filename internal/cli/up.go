@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,7 +121,7 @@ func reportReady(cmd *cobra.Command, g *localgrid.Grid, detached bool) error {
 	if err != nil {
 		return err
 	}
-	replicas, stop := len(g.Group(grid.Registry)), "Ctrl-C"
+	stop := "Ctrl-C"
 	if detached {
 		stop = `"meridian down"`
 	}
@@ -129,8 +130,26 @@ func reportReady(cmd *cobra.Command, g *localgrid.Grid, detached bool) error {
 	if openScreen(cmd.OutOrStdout()) != nil {
 		console = consoleURL(manifest.Gateways[0], manifest.Token)
 	}
-	return report(cmd, manifest, "The grid is ready: %s of %d, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
-		counted(len(manifest.Replicas)/replicas-1-len(g.Retired()), "group"), replicas, manifest.Gateways[0], console, g.Dir(), stop)
+	return report(cmd, manifest, "The grid is ready: %s, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
+		groupsText(g), manifest.Gateways[0], console, g.Dir(), stop)
+}
+
+// groupsText counts the groups that are not retired by their sizes, such as "2 groups of 3, 1 group of 5".
+func groupsText(g *localgrid.Grid) string {
+	var bySize [grid.MaxReplicas + 1]int
+	retired := g.Retired()
+	for id := range grid.GroupID(grid.MaxGroups) {
+		if !retired[id] {
+			bySize[len(g.Group(id))]++
+		}
+	}
+	var parts []string
+	for size, groups := range bySize {
+		if size > 0 && groups > 0 {
+			parts = append(parts, fmt.Sprintf("%s of %d", counted(groups, "group"), size))
+		}
+	}
+	return strings.Join(parts, ", ")
 }
 
 func downCommand() *cobra.Command {

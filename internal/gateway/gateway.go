@@ -43,9 +43,9 @@ type Config struct {
 	// Router must be the node of the process's world, for as long as the gateway runs.
 	Router *router.Router
 	Key    token.Key
-	// Groups are those of the topology, each with this many Replicas.
-	Groups   []grid.GroupID
-	Replicas int
+	// Groups are those that the grid began with.
+	Groups []grid.GroupID
+	Sizes  grid.Sizes
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
 	// Learn, Generation, Machine, Retire, Known and Upgrader are those of admin.Config.
@@ -113,15 +113,15 @@ func New(cfg Config) (*Gateway, error) {
 	if err := cfg.Key.Check(); err != nil {
 		return nil, err
 	}
-	if cfg.Router == nil || cfg.Check == nil || cfg.Replicas < 1 {
-		return nil, errors.New("gateway.Config needs Router, Replicas and Check")
+	if cfg.Router == nil || cfg.Check == nil || cfg.Sizes == nil {
+		return nil, errors.New("gateway.Config needs Router, Sizes and Check")
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	g := &Gateway{cfg: cfg, strangers: newStrangers()}
 	g.admin = admin.New(admin.Config{
-		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
+		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Sizes: cfg.Sizes, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
 		Upgrader: cfg.Upgrader,
 	})

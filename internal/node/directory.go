@@ -46,6 +46,7 @@ type directory struct {
 	doubts    chan struct{} // some peer is unknown or unreachable
 
 	members atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
+	sizes   atomic.Pointer[map[grid.GroupID]int]            // likewise
 
 	mu      sync.Mutex
 	learned map[topology.Name]topology.Member // what the file holds,
@@ -81,9 +82,23 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 			members[m.ID()] = m
 		}
 	}
-	d.members.Store(&members)
+	d.publish(members)
 	return d, d.checkSelf()
 }
+
+func (d *directory) publish(members map[grid.NodeID]topology.Member) {
+	sizes := map[grid.GroupID]int{}
+	for id, m := range members {
+		if m.Possible() {
+			sizes[id.Group] = max(sizes[id.Group], int(id.Index)+1)
+		}
+	}
+	d.members.Store(&members)
+	d.sizes.Store(&sizes)
+}
+
+// Size is the node's grid.Sizes. A frame to the one replica that it gives an unknown group has the registry asked.
+func (d *directory) Size(group grid.GroupID) int { return max(1, (*d.sizes.Load())[group]) }
 
 func (d *directory) checkSelf() error {
 	if m, _ := d.Find(d.self.ID()); m.Generation > d.self.Generation {
@@ -138,7 +153,10 @@ func (d *directory) Learn(heard ...topology.Member) error {
 	}
 	members, learned, ownGroup := maps.Clone(old), maps.Clone(d.learned), false
 	for _, m := range heard {
-		if m.Supersedes(members[m.ID()]) {
+		if known, met := members[m.ID()]; m.Supersedes(known) {
+			if !met { // its group may have more
+				d.doubt()
+			}
 			members[m.ID()], learned[m.Node] = m, m
 			ownGroup = ownGroup || d.sharesLog(m)
 			d.notes.Do(func() {
@@ -155,7 +173,7 @@ func (d *directory) Learn(heard ...topology.Member) error {
 	if d.learned, d.unsaved = learned, err != nil; d.unsaved {
 		d.log.Warn("can't save the directory for now", "error", err)
 	}
-	d.members.Store(&members)
+	d.publish(members)
 	d.changed()
 	if err := d.checkSelf(); err != nil {
 		d.replaced(err)

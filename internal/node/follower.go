@@ -35,7 +35,7 @@ const (
 type follower struct {
 	directory *directory
 	network   process.Network
-	replicas  int
+	replicas  int    // of the registry
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
 	news      chan []topology.Member // from gateways

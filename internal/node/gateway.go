@@ -65,7 +65,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	w.Timeline, w.Watchdog, config.Timeline = n.timeline, n.watchdog, n.timeline
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
-		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,
+		Groups: len(config.Groups), Sizes: config.Sizes, Lease: lease, Timeline: n.timeline,
 		Keep: n.keptRetirees,
 	}, w)
 	outside := web.New(nil, nil)
@@ -117,7 +117,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 // knownGroups returns the groups that this node has an address in, but for the retired ones.
 func (n *node) knownGroups() (groups []grid.GroupID) {
 	for group := range grid.GroupID(grid.MaxGroups) {
-		for index := range uint16(n.config.Grid.Replicas) {
+		for index := range uint16(n.directory.Size(group)) {
 			if _, known := n.directory.Find(grid.NodeID{Group: group, Index: index}); known && !n.retirees.has(group) {
 				groups = append(groups, group)
 				break
@@ -129,7 +129,7 @@ func (n *node) knownGroups() (groups []grid.GroupID) {
 
 func (n *node) gatewayConfig(ctx context.Context) (gateway.Config, error) {
 	config := gateway.Config{
-		Groups: n.config.Grid.Groups()[:n.config.Grid.FirstGroups], Replicas: n.config.Grid.Replicas,
+		Groups: n.config.Grid.Groups()[:n.config.Grid.FirstGroups], Sizes: n.directory.Size,
 		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
 		Metrics: []prometheus.Collector{transportMetrics{n.transport}, n.clockMetric()},
 	}

@@ -45,7 +45,7 @@ func (replicaMetrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m replicaMetrics) Collect(out chan<- prometheus.Metric) {
 	s := sheet(out)
-	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Grid.Replicas))
+	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Replicas()))
 	s.counter("replica_reopens_total", "Times that the replica has stopped on an error and been opened again.", m.reopens.Load())
 	if h := m.askHealth(false); s.health(h) {
 		s.freeBytes(float64(h.FreeBytes))

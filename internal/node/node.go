@@ -261,7 +261,7 @@ func (n *node) connect(stop func(error)) error {
 		Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Foreign: n.upgrader.greet, Log: n.log,
 	})
 	n.directory.changed, n.directory.replaced, n.directory.authority = n.transport.Refresh, stop, credentials.CheckSignature
-	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
+	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Size(grid.Registry))
 	n.follower.retired = func(told []*apiv1.Group) {
 		groups := n.newlyRetired(told)
 		if slices.Contains(groups, n.self.ID().Group) {

@@ -127,7 +127,7 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 	if k.self.Generation == 1 || exists(proof) {
 		return nil
 	}
-	replicas, self := k.config.Grid.Replicas, k.self.ID()
+	replicas, self := k.config.Replicas(), k.self.ID()
 	needed, accepted := grid.Majority(replicas-1), map[uint16]bool{}
 	for {
 		for i := range uint16(replicas) {
@@ -185,6 +185,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	stopped := make(chan error, 1)
 	config := replicaConfig(k.folder, k.config)
+	config.Sizes = k.directory.Size
 	if config.FS, err = disk.In(k.data); err != nil {
 		return err
 	}

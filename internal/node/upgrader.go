@@ -48,7 +48,7 @@ func (u *upgrader) start() {
 	}
 	u.world = process.New(n.transport, &n.clock)
 	u.agent.Store(upgrade.NewAgent(upgrade.Config{
-		Self: n.self.ID(), Replicas: n.config.Grid.Replicas, World: u.world, Log: n.log,
+		Self: n.self.ID(), Sizes: n.directory.Size, World: u.world, Log: n.log,
 		Formats: formats.Current, Program: running.Bytes(), Members: n.memberIDs, Verify: u.verify,
 		Saved: n.programs.Saved(), Save: u.save,
 		Switch: func(order *upgrade.Order) {

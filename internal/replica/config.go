@@ -23,7 +23,9 @@ import (
 // Config is all that a replica is told at its start. It learns the rest from its disk and its log.
 type Config struct {
 	Self     grid.NodeID
-	Replicas int // in every group
+	Replicas int // in its own group
+	// Sizes is asked only about other groups. If it is nil, they are as large as this one.
+	Sizes grid.Sizes
 	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
 	OldDisks int
 	// Authority, if set, is what the registry asks about each replacement and retirement.
@@ -106,6 +108,19 @@ type Memory = consensus.Memory
 
 // DecodeMemory reads what Memory.Encode gave the program that this process ran before. Anything else is the zero Memory.
 func DecodeMemory(encoded []byte) Memory { return consensus.DecodeMemory(encoded) }
+
+// sizeOf is exact for the replica's own group, whatever it has been told since.
+func (c *Config) sizeOf(group grid.GroupID) int {
+	if group == c.Self.Group || c.Sizes == nil {
+		return c.Replicas
+	}
+	return c.Sizes(group)
+}
+
+// mayHave reports whether a group may have a replica of some index. Another group may be larger than is known.
+func (c *Config) mayHave(node grid.NodeID) bool {
+	return node.Group <= grid.Registry && node.Index < grid.MaxReplicas && (node.Group != c.Self.Group || int(node.Index) < c.Replicas)
+}
 
 func (c *Config) build() *machine.Build {
 	if c.Formats == nil {

@@ -187,7 +187,7 @@ func (r *Replica) longestRoundTrip(groups []grid.GroupID) (longest time.Duration
 		if group == grid.Registry { // which is always among them, and takes no batches
 			group = r.cfg.Self.Group
 		}
-		for i := range r.cfg.Replicas {
+		for i := range r.cfg.sizeOf(group) {
 			longest = max(longest, r.world.RoundTrip(grid.NodeID{Group: group, Index: uint16(i)}))
 		}
 	}

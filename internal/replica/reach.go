@@ -120,7 +120,7 @@ func (r *Replica) onReach(from int, group grid.GroupID, how *control.ReplicaStat
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
-			for i := range r.cfg.Replicas {
+			for i := range r.cfg.sizeOf(group) {
 				r.probe(group, uint16(i))
 			}
 		}

@@ -131,7 +131,7 @@ type state struct {
 // to Config.Stopped, like any later failure.
 func Open(cfg Config, w world.World) (*Replica, error) {
 	if cfg.Replicas < 1 || cfg.Replicas > grid.MaxReplicas || int(cfg.Self.Index) >= cfg.Replicas {
-		return nil, fmt.Errorf("there is no replica %v in groups of %d", cfg.Self, cfg.Replicas)
+		return nil, fmt.Errorf("there is no replica %v in a group of %d", cfg.Self, cfg.Replicas)
 	}
 	if cfg.Event == nil {
 		cfg.Event = func(string) {}
@@ -167,7 +167,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
 	}
 	r.puller = &transfer.Puller{
-		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
+		Self: cfg.Self, Sizes: r.cfg.sizeOf, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Budget: r.account, Verifier: r.verifier,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Accounted: r.logCopy, Cached: r.provideMemory,
 		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
@@ -233,7 +233,7 @@ func (r *Replica) Receive(from grid.NodeID, frame []byte) {
 
 func (r *Replica) receive(from sender, frame []byte) {
 	kind, content := grid.FrameKind(frame[0]), frame[1:]
-	switch fromReplica := from.Group <= grid.Registry && int(from.Index) < r.cfg.Replicas; {
+	switch fromReplica := r.cfg.mayHave(from.NodeID); {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
 		r.server.Receive(from.NodeID, content)

@@ -348,7 +348,7 @@ func (c *streamSender) askAgain(k *link) {
 func (c *streamSender) onHint(from grid.NodeID, content []byte) {
 	hint, err := grid.DecodeLeadership(content)
 	k := c.links[from.Group]
-	if err != nil || k == nil || int(hint.Index) >= c.r.cfg.Replicas {
+	if err != nil || k == nil || hint.Index >= grid.MaxReplicas {
 		return
 	}
 	if k.hintedAt = c.r.world.Elapsed(); c.learn(k, from, hint) {
@@ -386,7 +386,7 @@ func (c *streamSender) onLost(peer grid.NodeID) {
 
 // probe asks the group's next replica who leads.
 func (c *streamSender) probe(k *link) {
-	k.probed = (k.probed + 1) % c.r.cfg.Replicas
+	k.probed = (k.probed + 1) % c.r.cfg.sizeOf(k.group)
 	c.r.probe(k.group, uint16(k.probed))
 }
 

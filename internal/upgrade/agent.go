@@ -29,11 +29,11 @@ import (
 
 // Config is what an Agent needs of its node. The functions may be called from any goroutine.
 type Config struct {
-	Self     grid.NodeID
-	Replicas int // in every group
-	World    world.World
-	Log      *slog.Logger // may be nil
-	Timing   Timing       // zero for the default
+	Self   grid.NodeID
+	Sizes  grid.Sizes
+	World  world.World
+	Log    *slog.Logger // may be nil
+	Timing Timing       // zero for the default
 
 	Formats []int  // of this build
 	Program []byte // its SHA-256
@@ -139,7 +139,7 @@ func (a *Agent) AskGroup() {
 		return
 	}
 	question := control.Append([]byte{byte(grid.FrameUpgrade)}, &Exchange{WantsReply: true})
-	for i := range uint16(a.cfg.Replicas) {
+	for i := range uint16(a.cfg.Sizes(a.cfg.Self.Group)) {
 		if i != a.cfg.Self.Index {
 			a.cfg.World.Send(grid.NodeID{Group: a.cfg.Self.Group, Index: i}, grid.Urgent, question)
 		}

@@ -28,7 +28,7 @@ var peer, outsider = grid.NodeID{Index: 1}, grid.NodeID{Group: grid.Gateways}
 func newNode(format int, saved []byte) *node {
 	n := &node{universe: simworld.New(1)}
 	n.Agent = NewAgent(Config{
-		Replicas: 3, World: n.universe.NewLife(grid.NodeID{}, new(simworld.Hardware)), Formats: []int{format}, Saved: saved,
+		Sizes: grid.AllOf(3), World: n.universe.NewLife(grid.NodeID{}, new(simworld.Hardware)), Formats: []int{format}, Saved: saved,
 		Members: func() []grid.NodeID { return []grid.NodeID{{}, peer, outsider} },
 		Verify: func(o *Order) error {
 			if string(o.Signature) != "ok" {

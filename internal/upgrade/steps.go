@@ -149,7 +149,7 @@ func (a *Agent) phaseIsOver(r *tracked) bool {
 // groupsHaveLogged lets the registry halt. It serves for as long as a group that has a majority alive still does.
 func (a *Agent) groupsHaveLogged(r *tracked) bool {
 	return a.waited(r) >= a.cfg.Timing.Linger || !slices.ContainsFunc(r.Groups, func(g *Group) bool {
-		return g.Id < grid.MaxGroups && g.count(Stage_HEARD) >= grid.Majority(a.cfg.Replicas) && g.count(Stage_LOGGED) == 0
+		return g.Id < grid.MaxGroups && g.count(Stage_HEARD) >= grid.Majority(a.cfg.Sizes(grid.GroupID(g.Id))) && g.count(Stage_LOGGED) == 0
 	})
 }
 

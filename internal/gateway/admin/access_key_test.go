@@ -41,10 +41,10 @@ func TestAKeyThatIsUsedAgainGivesNoLongerTokenThanWasAskedFor(t *testing.T) {
 	registry := &oneTokenRegistry{fullRegistry: fullRegistry{make(chan *router.Router, 1)}}
 	w := process.New(registry, new(process.Clock))
 	defer w.Stop()
-	r := router.New(router.Config{Replicas: 1}, w)
+	r := router.New(router.Config{Sizes: grid.AllOf(1)}, w)
 	registry.asker <- r
 	r.Receive(grid.NodeID{Group: grid.Registry}, grid.Leadership{Term: 1, Known: true}.Frame())
-	s, operator := New(Config{Router: r, Replicas: 1, Key: token.NewKey()}), WithKey(WithCaller(t.Context(), token.Claims{Role: token.Operate}), "k")
+	s, operator := New(Config{Router: r, Sizes: grid.AllOf(1), Key: token.NewKey()}), WithKey(WithCaller(t.Context(), token.Claims{Role: token.Operate}), "k")
 	for i, life := range []time.Duration{time.Hour, time.Hour, time.Minute} {
 		_, err := s.IssueToken(operator, connect.NewRequest(&apiv1.IssueTokenRequest{Subject: "ann", Role: "call", Life: durationpb.New(life)}))
 		if life == time.Hour && err != nil || life < time.Hour && connect.CodeOf(err) != connect.CodeAlreadyExists {

@@ -126,8 +126,8 @@ type Config struct {
 	// Upgrader, if set, serves Rollout.
 	Upgrader Upgrader
 	// Groups are those that the grid began with.
-	Groups   []grid.GroupID
-	Replicas int // in every group
+	Groups []grid.GroupID
+	Sizes  grid.Sizes
 	// Dir, if set, keeps the records for the audit trail that the registry doesn't have yet.
 	Dir      string
 	Log      *slog.Logger

@@ -27,9 +27,12 @@ func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequ
 	}
 	response, err := command[apiv1.BackupResponse](ctx, s, &request.Command{Kind: &request.Command_Backup{Backup: r.Msg}})
 	if err == nil { // a gateway reaches only replicas of its own formats
-		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Replicas), formats.Current.String()
+		response.Msg.Replicas, response.Msg.Formats = uint32(s.cfg.Sizes(grid.Registry)), formats.Current.String()
 		response.Msg.HoldsAnswers = true
 		s.learnMembers(watching(ctx))
+		for i, size := range response.Msg.GroupReplicas { // the registry may have yet to be told of a first group's, which every gateway knows
+			response.Msg.GroupReplicas[i] = max(size, uint32(s.cfg.Sizes(grid.GroupID(response.Msg.Groups[i]))))
+		}
 	}
 	return response, err
 }
@@ -37,7 +40,7 @@ func (s *Server) Backup(ctx context.Context, r *connect.Request[apiv1.BackupRequ
 // Snapshot passes one step on to a replica.
 func (s *Server) Snapshot(ctx context.Context, r *connect.Request[apiv1.SnapshotRequest]) (*connect.Response[apiv1.SnapshotResponse], error) {
 	in := r.Msg
-	if in.Group > uint32(grid.Registry) || in.Replica >= uint32(s.cfg.Replicas) {
+	if in.Group > uint32(grid.Registry) || !s.hasReplica(ctx, grid.GroupID(in.Group), in.Replica) {
 		return nil, invalid("the grid has no replica %d/%d", in.Group, in.Replica)
 	}
 	node := grid.NodeID{Group: grid.GroupID(in.Group), Index: uint16(in.Replica)}

@@ -28,14 +28,23 @@ func (s *Server) Directory(ctx context.Context, r *connect.Request[apiv1.Directo
 
 // AddGroup makes a group part of the grid.
 func (s *Server) AddGroup(ctx context.Context, r *connect.Request[apiv1.AddGroupRequest]) (*connect.Response[apiv1.AddGroupResponse], error) {
-	if n := len(r.Msg.Addresses); n != 0 && n != s.cfg.Replicas {
-		return nil, invalid("every group of this grid has %d replicas, not %d", s.cfg.Replicas, n)
-	}
 	c := &request.Command{Kind: &request.Command_AddGroup{AddGroup: r.Msg}}
 	if r.Msg.Reserve {
 		return command[apiv1.AddGroupResponse](ctx, s, c)
 	}
-	return checked[apiv1.AddGroupResponse](ctx, s, c, s.checkRunning(ctx, r.Msg.Group))
+	response, err := checked[apiv1.AddGroupResponse](ctx, s, c, s.checkRunning(ctx, r.Msg.Group))
+	if err == nil && response.Msg.Added && len(r.Msg.Addresses) > 0 {
+		s.spreadGroup(ctx, r.Msg.Group)
+	}
+	return response, err
+}
+
+// spreadGroup tells all nodes of a new group's members, and so of its size, before a move needs them. One that misses this asks the registry then.
+func (s *Server) spreadGroup(ctx context.Context, id uint32) {
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, glanceTimeout); err == nil {
+		_ = s.spread(ctx, listed, slices.DeleteFunc(slices.Clone(listed.Replicas), func(r *apiv1.Replica) bool { return r.Group != fmt.Sprint(id) })...)
+	}
 }
 
 // joinTimeout allows for a group that has just been started.
@@ -84,15 +93,15 @@ func (s *Server) learnMembers(ctx context.Context) {
 
 // SetReplica records a replica's new machine, which ends the old one. It refuses if the group can't spare that.
 func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetReplicaRequest]) (*connect.Response[apiv1.SetReplicaResponse], error) {
-	if replica := r.Msg.Replica; replica.GetGroup() != grid.Gateways.String() && int(replica.GetIndex()) >= s.cfg.Replicas {
-		return nil, invalid("a group's replicas are numbered from 0 to %d", s.cfg.Replicas-1)
+	if group, err := grid.ParseGroup(r.Msg.Replica.GetGroup()); err == nil && group != grid.Gateways && !s.hasReplica(ctx, group, r.Msg.Replica.Index) {
+		return nil, invalid("the replicas of %s are numbered from 0 to %d", nameOf(group), s.cfg.Sizes(group)-1)
 	}
 	listed := new(apiv1.DirectoryResponse)
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool { return proto.Equal(known, r.Msg.Replica) }) {
-		return respond(new(apiv1.SetReplicaResponse), s.spread(ctx, r.Msg.Replica, listed))
+		return respond(new(apiv1.SetReplicaResponse), s.spread(ctx, listed, r.Msg.Replica))
 	}
 	if met := s.generationMet(r.Msg.Replica); !r.Msg.Issued && met > 1 && met >= r.Msg.Replica.GetGeneration() {
 		return nil, errorf(connect.CodeAlreadyExists, "that node has had a machine of generation %d already", met)
@@ -107,14 +116,14 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	if err != nil {
 		return nil, err
 	}
-	return respond(response.Msg, s.spread(ctx, r.Msg.Replica, listed))
+	return respond(response.Msg, s.spread(ctx, listed, r.Msg.Replica))
 }
 
 // spread ends a node's old machine without waiting for each node to ask the registry. Its key may have been stolen, so all nodes
 // must know. A gateway tells them of gateways ahead of any frame, and of a replica in its question. So one that answers has been told.
-func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
+func (s *Server) spread(ctx context.Context, listed *apiv1.DirectoryResponse, news ...*apiv1.Replica) error {
 	// The directory has the addresses of the groups that were added.
-	err := s.learn(&apiv1.DirectoryResponse{Replicas: append(slices.Clone(listed.Replicas), replica)})
+	err := s.learn(&apiv1.DirectoryResponse{Replicas: slices.Concat(listed.Replicas, news)})
 	if err != nil {
 		return err
 	}
@@ -129,8 +138,10 @@ func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *api
 			nodes = append(nodes, node)
 		}
 	}
-	nodes = slices.DeleteFunc(nodes, func(n grid.NodeID) bool { return n.Group.String() == replica.Group && uint32(n.Index) == replica.Index })
-	replaced := control.Append(nil, &apiv1.DirectoryResponse{Replicas: []*apiv1.Replica{replica}})
+	nodes = slices.DeleteFunc(nodes, func(n grid.NodeID) bool {
+		return slices.ContainsFunc(news, func(r *apiv1.Replica) bool { return n.Group.String() == r.Group && uint32(n.Index) == r.Index })
+	})
+	replaced := control.Append(nil, &apiv1.DirectoryResponse{Replicas: news})
 	inParallel(nodes, func(node grid.NodeID) error {
 		question := &control.Question{Kind: healthQuestion.Kind, Replaced: replaced}
 		if node.Group == grid.Gateways {
@@ -176,12 +187,12 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 			report, _ := s.askNode(ctx, node, provenHealthQuestion, 2*glanceTimeout)
 			return report.GetHealth().GetReady()
 		}), func(ready bool) bool { return !ready }))
-		if ready >= grid.Majority(s.cfg.Replicas) {
+		if ready >= grid.Majority(s.cfg.Sizes(group)) {
 			return nil
 		}
 		if time.Since(began) > spareTimeout || !process.Sleep(ctx, electionPoll) {
 			return errorf(connect.CodeFailedPrecondition, "only %d other replicas of %s are ready, and %d must be: bring them back first",
-				ready, nameOf(group), grid.Majority(s.cfg.Replicas))
+				ready, nameOf(group), grid.Majority(s.cfg.Sizes(group)))
 		}
 	}
 }
@@ -201,8 +212,8 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 	if len(r.Msg.Lives) == 0 {
 		return respond(s.livesOf(ctx, group))
 	}
-	if len(r.Msg.Lives) > s.cfg.Replicas {
-		return nil, invalid("a group has only %d replicas to vouch for", s.cfg.Replicas)
+	if !s.hasReplica(ctx, group, uint32(len(r.Msg.Lives)-1)) {
+		return nil, invalid("%s has only %d replicas to vouch for", nameOf(group), s.cfg.Sizes(group))
 	}
 	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: &control.Lives{Lives: r.Msg.Lives}}}
 	response := &apiv1.TrustDisksResponse{Group: group.String()}

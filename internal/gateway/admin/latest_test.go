@@ -64,9 +64,9 @@ func serverBeforeAMove(t *testing.T, lateBy int32, services []steadyService) (*S
 	g.lateBy.Store(lateBy)
 	w := process.New(g, new(process.Clock))
 	t.Cleanup(w.Stop)
-	r := router.New(router.Config{Replicas: 1}, bubbleWorld{w, time.Now()})
+	r := router.New(router.Config{Sizes: grid.AllOf(1)}, bubbleWorld{w, time.Now()})
 	g.asker <- r
-	s := New(Config{Router: r, Replicas: 1, Groups: []grid.GroupID{0, 1, 2}})
+	s := New(Config{Router: r, Sizes: grid.AllOf(1), Groups: []grid.GroupID{0, 1, 2}})
 	s.founded.Store(true)
 	for _, group := range append(s.cfg.Groups, grid.Registry) {
 		g.Send(grid.NodeID{Group: group}, 0, []byte{byte(grid.FrameProbe)})

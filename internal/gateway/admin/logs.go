@@ -71,11 +71,8 @@ func (s *Server) readLog(ctx context.Context, group grid.GroupID, q *control.Log
 	if err != nil || leaders.OpenedAt == 0 || leaders.Dropped {
 		return leaders, err
 	}
-	nodes, longest := make([]grid.NodeID, s.cfg.Replicas), leaders
-	for i := range nodes {
-		nodes[i] = grid.NodeID{Group: group, Index: uint16(i)}
-	}
-	for _, page := range inParallel(nodes, func(node grid.NodeID) *control.LogPage {
+	longest := leaders
+	for _, page := range inParallel(s.replicasOf(group), func(node grid.NodeID) *control.LogPage {
 		report, _ := s.askNode(ctx, node, &control.Question{Kind: &control.Question_Log{Log: q}}, glanceTimeout)
 		return report.GetLog()
 	}) {

@@ -46,7 +46,13 @@ func (s *Server) order(ctx context.Context, o *request.Order) (*apiv1.OrderRespo
 		}
 	}
 	response := new(apiv1.OrderResponse)
-	return response, s.submit(ctx, &request.Command{Kind: &request.Command_Order{Order: o}}, response, commandTimeout)
+	err := s.submit(ctx, &request.Command{Kind: &request.Command_Order{Order: o}}, response, commandTimeout)
+	routes := make([]balance.Move, len(response.Moves))
+	for i, m := range response.Moves {
+		routes[i].From, routes[i].To = m.Source, m.Destination
+	}
+	response.Warnings = s.shrinkage(routes)
+	return response, err
 }
 
 func addressesIn(o *apiv1.OrderRequest) (addresses []string) {
@@ -84,7 +90,7 @@ func (s *Server) dryRun(ctx context.Context, o *request.Order) (*apiv1.OrderResp
 		m.Bytes = moves[i].Bytes
 	}
 	registrys := response.Forecast.GetWarnings()
-	response.Forecast = forecast(land, moves, o.Request.BytesPerSecond)
+	response.Forecast = s.forecast(land, moves, o.Request.BytesPerSecond)
 	response.Forecast.Warnings = append(response.Forecast.Warnings, registrys...)
 	return response, nil
 }

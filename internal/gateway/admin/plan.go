@@ -60,10 +60,22 @@ func groupIn(land *landscape.Landscape, id uint32) (*balance.Group, error) {
 	return nil, errorf(connect.CodeNotFound, "there is no group %d", id)
 }
 
-func forecast(land *landscape.Landscape, moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
+// shrinkage needs no word from the groups, so it also holds for one that is silent, and for an order that waits for nobody.
+func (s *Server) shrinkage(moves []balance.Move) []string {
+	return balance.Shrinkage(moves, func(id uint32) int {
+		for _, g := range *s.groups.Load() {
+			if g.Group == id && g.Replicas != 0 {
+				return int(g.Replicas)
+			}
+		}
+		return s.cfg.Sizes(grid.GroupID(id))
+	})
+}
+
+func (s *Server) forecast(land *landscape.Landscape, moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
 	pace := usualPace
 	pace.MoveBytesPerSecond = cmp.Or(bytesPerSecond, pace.MoveBytesPerSecond)
-	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: land.Grid.Warnings(moves)}
+	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace)), Warnings: append(s.shrinkage(moves), land.Grid.Warnings(moves)...)}
 	for _, m := range moves {
 		f.Bytes += m.ToCopy()
 	}
@@ -87,14 +99,14 @@ func forecast(land *landscape.Landscape, moves []balance.Move, bytesPerSecond in
 	return f
 }
 
-func describePlan(land *landscape.Landscape, p balance.Plan) *apiv1.PlanResponse {
+func (s *Server) describePlan(land *landscape.Landscape, p balance.Plan) *apiv1.PlanResponse {
 	if len(p.Moves) > maxPlanMoves {
 		p.Moves, p.Notes = p.Moves[:maxPlanMoves], append(p.Notes, "this is as much as one order takes: plan again afterwards")
 	}
 	for _, group := range land.Silent {
 		p.Notes = append(p.Notes, fmt.Sprintf("group %d has not told its load, and is left out", group))
 	}
-	return &apiv1.PlanResponse{Moves: landscape.Placements(p), Forecast: forecast(land, p.Moves, 0), Notes: p.Notes}
+	return &apiv1.PlanResponse{Moves: landscape.Placements(p), Forecast: s.forecast(land, p.Moves, 0), Notes: p.Notes}
 }
 
 // Plan proposes moves.
@@ -136,7 +148,7 @@ func (s *Server) planBusiest(ctx context.Context, goal *apiv1.PlanRequest_Busies
 		}
 		among = balance.Grid{*to}
 	}
-	return describePlan(land, among.Busiest(from, int(goal.Count))), nil
+	return s.describePlan(land, among.Busiest(from, int(goal.Count))), nil
 }
 
 func isEmpty(g balance.Group) bool { return g.Count == 0 && !g.Closed }
@@ -209,7 +221,7 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 			moves.Notes = append(moves.Notes, fmt.Sprintf("group %d is empty: --even services, bytes or load fills it", land.Grid[i].ID))
 		}
 	}
-	plan := describePlan(land, moves)
+	plan := s.describePlan(land, moves)
 	plan.KeepOthers = true // it has judged the place of every service
 	return plan, nil
 }
@@ -219,5 +231,5 @@ func (s *Server) planDrain(ctx context.Context, id uint32) (*apiv1.PlanResponse,
 	if err != nil {
 		return nil, err
 	}
-	return describePlan(land, land.Grid.Drain(from)), nil
+	return s.describePlan(land, land.Grid.Drain(from)), nil
 }

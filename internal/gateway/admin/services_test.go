@@ -44,11 +44,11 @@ func TestAResendIsAnsweredByItsKeyThoughItsModuleIsRefused(t *testing.T) {
 	registry := fullRegistry{make(chan *router.Router, 1)}
 	w := process.New(registry, new(process.Clock))
 	defer w.Stop()
-	r := router.New(router.Config{Replicas: 1}, w)
+	r := router.New(router.Config{Sizes: grid.AllOf(1)}, w)
 	registry.asker <- r
 	r.Receive(grid.NodeID{Group: grid.Registry}, grid.Leadership{Term: 1, Known: true}.Frame())
 	for refused, verdict := range map[connect.Code]error{connect.CodeResourceExhausted: nil, connect.CodeInvalidArgument: sandbox.ErrInvalidModule} {
-		s := New(Config{Router: r, Replicas: 1, Check: func([]byte) error { return verdict }})
+		s := New(Config{Router: r, Sizes: grid.AllOf(1), Check: func([]byte) error { return verdict }})
 		s.founded.Store(true)
 		operator := WithCaller(t.Context(), token.Claims{Role: token.Operate})
 		for _, key := range []string{"done", "new", ""} {

@@ -112,11 +112,19 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 }
 
 func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
-	nodes := make([]grid.NodeID, s.cfg.Replicas)
+	nodes := make([]grid.NodeID, s.cfg.Sizes(group))
 	for i := range nodes {
 		nodes[i] = grid.NodeID{Group: group, Index: uint16(i)}
 	}
 	return nodes
+}
+
+// hasReplica asks the registry before it says no, since the group may be new.
+func (s *Server) hasReplica(ctx context.Context, group grid.GroupID, index uint32) bool {
+	if index >= uint32(s.cfg.Sizes(group)) && index < grid.MaxReplicas {
+		s.learnMembers(ctx)
+	}
+	return index < uint32(s.cfg.Sizes(group))
 }
 
 // observe asks a group's replicas how they are, and again while they may be in an ordinary election.
@@ -128,13 +136,14 @@ func (s *Server) observeBy(ctx context.Context, g *apiv1.Group, question *contro
 	for began := time.Now(); ; {
 		at, loads := s.cfg.Router.Now(), make(chan *control.Load, 1)
 		go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
-		replicas := inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
+		nodes := s.replicasOf(grid.GroupID(g.Group))
+		replicas := inParallel(nodes, func(node grid.NodeID) *control.Health {
 			report, _ := s.askNode(ctx, node, question, glanceTimeout)
 			return report.GetHealth()
 		})
 		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}
 		if o.NeedsRelay() { // or one of those that answered has been elected since
-			o.Replicas = inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
+			o.Replicas = inParallel(nodes, func(node grid.NodeID) *control.Health {
 				if replicas[node.Index] == nil {
 					return nil
 				}

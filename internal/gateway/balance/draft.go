@@ -67,8 +67,11 @@ func (p *place) rerank() {
 
 // welcomes reports whether a group may be given a service that needn't leave its own.
 func (p *place) welcomes(from *place) bool {
-	return !p.understated() && !(p.sick && p.Health.worseThan(from.Health))
+	return p.protects(from) && !p.understated() && !(p.sick && p.Health.worseThan(from.Health))
 }
+
+// protects reports whether a group keeps as many copies as another. Only an operator gives a service fewer, whatever its load.
+func (p *place) protects(from *place) bool { return p.Replicas >= from.Replicas }
 
 func (d *draft) find(id uint32) *place {
 	if i := slices.IndexFunc(d.groups, func(p *place) bool { return p.ID == id }); i >= 0 {

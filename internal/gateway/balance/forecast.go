@@ -117,6 +117,21 @@ func (g Grid) Warnings(moves []Move) []string {
 	return p.Notes
 }
 
+// Shrinkage warns of the moves that would leave services with fewer replicas.
+func Shrinkage(moves []Move, replicas func(group uint32) int) []string {
+	var p Plan
+	seen := map[[2]uint32]bool{}
+	for _, m := range moves {
+		if route := [2]uint32{m.From, m.To}; !seen[route] {
+			seen[route] = true
+			if from, to := replicas(m.From), replicas(m.To); to < from {
+				p.note("group %d has fewer replicas than group %d (%d, not %d), so the services that go there survive fewer failures", m.To, m.From, to, from)
+			}
+		}
+	}
+	return p.Notes
+}
+
 // A Pace is how fast moves go, for Duration.
 type Pace struct {
 	MoveBytesPerSecond  int64 // of one move

@@ -62,6 +62,7 @@ func (s *Service) bytesTo(group uint32) int64 {
 // A Group's Services may be only some of those that its totals count.
 type Group struct {
 	ID       uint32
+	Replicas int
 	Busy     float64 // the share of its time; above 1 if work is piling up
 	Slowness float64 // how many times as long as usual machines it takes for the same work; 0 counts as 1
 	Log      Space   // in bytes a second

@@ -222,7 +222,7 @@ func (r *relief) shareOut(parcels []parcel) {
 		keepsUp := func(to *place, more float64) bool { return to.Level(r.resource)+more <= emergencyFill }
 		suitable := func(to *place, mayKeepUp bool) bool {
 			better := to.Level(r.resource)+to.takes(p.Service, r.resource) <= r.level()-emergencySlack
-			return mayKeepUp && better && !to.understated() && !p.losesCopy(to.ID) && to.fits(p.Service, &roomy)
+			return mayKeepUp && better && to.protects(r.from) && !to.understated() && !p.losesCopy(to.ID) && to.fits(p.Service, &roomy)
 		}
 		to := r.destination(r.from, p.Service, func(to *place) bool { return suitable(to, keepsUp(to, to.takes(p.Service, r.resource))) })
 		for _, most := range [...]float64{emergencySlack, coolBelow} { // an idle group has no callers to disturb
@@ -244,11 +244,18 @@ func (r *relief) explain() {
 		return
 	}
 	why, id := cmp.Or(r.why, "its other load is pinned, has just moved, or is spread too thin"), r.from.ID
-	var sick []uint32
+	var sick, smaller []uint32
 	for _, p := range r.groups {
-		if !p.Closed && !p.understated() && !p.welcomes(r.from) {
+		switch {
+		case p.Closed:
+		case !p.protects(r.from):
+			smaller = append(smaller, p.ID)
+		case !p.understated() && !p.welcomes(r.from):
 			sick = append(sick, p.ID)
 		}
+	}
+	if len(smaller) > 0 {
+		why += fmt.Sprintf(" (groups %v have fewer replicas, so only meridian move gives them its services)", smaller)
 	}
 	if r.from.Hides {
 		why = "it has other tenants' services, which only an operator's plan can move"

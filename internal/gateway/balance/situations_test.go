@@ -153,3 +153,21 @@ func BenchmarkLargeGrid(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyAnOperatorMovesAServiceToASmallerGroup(t *testing.T) {
+	g := Grid{group(0, equal(6, Service{Busy: 0.2, Bytes: 64 << 20})...), group(1), group(2, Service{Busy: 0.5})}
+	g[0].Replicas, g[1].Replicas, g[2].Replicas = 5, 3, 5
+	expect(t, g[:2].Rebalance(unlimited), "", "groups [1] have fewer replicas")
+	expect(t, g[:2].Even(ByServices, unlimited), "", "fewer replicas")
+	if p, _ := g[:2].Prepare(unlimited, 1<<40); len(p.Moves) > 0 {
+		t.Errorf("it stages %v", p.Moves)
+	}
+	expect(t, g.Busiest(&g[0], 2), "s0>2 s1>2", "")
+	warnings := Shrinkage(g[:2].Drain(&g[0]).Moves, func(id uint32) int { return g[id].Replicas })
+	if len(warnings) != 1 || !strings.Contains(warnings[0], "group 1 has fewer replicas than group 0 (3, not 5)") {
+		t.Errorf("a drain warns %q", warnings)
+	}
+	g[0].Replicas = 3 // the other small group may be drained next
+	g[0].Services = equal(2, Service{Busy: 0.01})
+	expect(t, g.Drain(&g[0]), "s0>2 s1>2", "")
+}

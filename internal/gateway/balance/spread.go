@@ -20,7 +20,8 @@ func (g *Group) busiestFirst(keep func(*Service) bool) (services []*Service) {
 }
 
 // spread finds a group for each service in turn. An operator has asked for that, so it lowers its demands until one will do, and Warnings tells of it.
-func (g Grid) spread(source *Group, services []*Service) Plan {
+// It begins with groups that have at least so many replicas, and gives a service fewer than it has only if nothing else can hold it.
+func (g Grid) spread(source *Group, services []*Service, replicas int) Plan {
 	d, from := g.newDraft(noLimits), &place{Group: Grid{*source}.clone()[0]}
 	cool := filledMarks(DefaultHot).with(CPU, DefaultHot).with(Log, DefaultHot)
 	roomy := cool.with(CPU, math.Inf(1)).with(Log, math.Inf(1))
@@ -28,6 +29,10 @@ func (g Grid) spread(source *Group, services []*Service) Plan {
 	for _, s := range services {
 		var to *place
 		for _, suitable := range [...]func(*place) bool{
+			func(to *place) bool { return to.Replicas >= replicas && to.fits(s, &cool) },
+			func(to *place) bool { return to.protects(from) && to.fits(s, &cool) },
+			func(to *place) bool { return to.protects(from) && to.fits(s, &roomy) },
+			func(to *place) bool { return to.protects(from) && to.holds(s) && to.Modules.fit(s.Module) },
 			func(to *place) bool { return to.fits(s, &cool) },
 			func(to *place) bool { return to.fits(s, &roomy) },
 			func(to *place) bool { return to.holds(s) && to.Modules.fit(s.Module) },
@@ -54,16 +59,22 @@ func (g Grid) spread(source *Group, services []*Service) Plan {
 // Busiest spreads the n busiest services of a group over the open groups.
 func (g Grid) Busiest(from *Group, n int) Plan {
 	services := from.busiestFirst((*Service).free)
-	p := g.spread(from, services[:min(n, len(services))])
+	p := g.spread(from, services[:min(n, len(services))], from.Replicas)
 	if len(services) < n {
 		p.note("group %d has only %d services that are neither pinned nor moving", from.ID, len(services))
 	}
 	return p
 }
 
-// Drain spreads all services of a group over the open groups.
+// Drain spreads all services of a group over the open groups. It prefers the largest, since the others may be drained next.
 func (g Grid) Drain(from *Group) Plan {
-	p := g.spread(from, from.busiestFirst(func(s *Service) bool { return !s.Fixed }))
+	largest := from.Replicas
+	for _, to := range g {
+		if !to.Closed {
+			largest = max(largest, to.Replicas)
+		}
+	}
+	p := g.spread(from, from.busiestFirst(func(s *Service) bool { return !s.Fixed }), largest)
 	pinned := 0
 	for _, m := range p.Moves {
 		if m.Pinned {

@@ -128,7 +128,7 @@ func (l *links) tend(g *group) {
 }
 
 func (l *links) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadership) {
-	if hint.Known && int(hint.Index) >= l.cfg.Replicas {
+	if hint.Known && hint.Index >= grid.MaxReplicas {
 		return
 	}
 	wasUsable, claims := g.usable(), hint.Known && hint.Index == from

@@ -64,13 +64,13 @@ func (l *links) survey(g *group) {
 		return
 	}
 	l.checkPath(g)
-	if g.surveyed = (g.surveyed + 1) % uint16(l.cfg.Replicas); !g.leads(g.surveyed) {
+	if g.surveyed = (g.surveyed + 1) % uint16(l.cfg.Sizes(g.id)); !g.leads(g.surveyed) {
 		l.sendBy(grid.Path{}, grid.NodeID{Group: g.id, Index: g.surveyed}, l.probeFrame(g))
 	}
 }
 
 func (l *links) probeBy(p grid.Path, g *group) {
-	for i := range l.cfg.Replicas {
+	for i := range l.cfg.Sizes(g.id) {
 		l.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, l.probeFrame(g))
 	}
 }

@@ -166,7 +166,7 @@ func (r *querier) land(q *query) {
 // takeResults takes a FrameResults.
 func (r *querier) takeResults(g *group, from uint16, by grid.Path, content []byte) {
 	rs, reader := r.groups[g], wire.Read(content)
-	if rs == nil || int(from) >= r.cfg.Replicas {
+	if rs == nil || int(from) >= len(rs.replicas) {
 		return
 	}
 	if p := grid.ReadPosition(&reader); p.Round != 0 {

@@ -44,10 +44,17 @@ type reader struct {
 func (r *querier) readersOf(g *group) *readers {
 	rs := r.groups[g]
 	if rs == nil {
-		rs = &readers{group: g, replicas: make([]reader, r.cfg.Replicas), round: readindex.Round{ID: r.world.Random() >> 1}}
+		rs = &readers{group: g, replicas: make([]reader, r.cfg.Sizes(g.id)), round: readindex.Round{ID: r.world.Random() >> 1}}
 		r.groups[g] = rs
 	}
 	return rs
+}
+
+// grow takes news of the group's size: see grid.Sizes.
+func (rs *readers) grow(size int) {
+	for len(rs.replicas) < size {
+		rs.replicas = append(rs.replicas, reader{})
+	}
 }
 
 func (r *querier) list(rs *readers) {
@@ -135,6 +142,7 @@ func (r *querier) flush() {
 }
 
 func (r *querier) beginRound(rs *readers) {
+	rs.grow(r.cfg.Sizes(rs.group.id))
 	rs.round, rs.open, rs.beganAt = readindex.Round{ID: rs.round.ID + 1, Replicas: len(rs.replicas)}, true, r.now
 	rs.current, rs.next, rs.wantsRound = rs.next, rs.current[:0], false
 	for i := range rs.replicas {
@@ -159,6 +167,7 @@ func (r *querier) sendFrame(rs *readers, i int) {
 }
 
 func (r *querier) takePosition(rs *readers, from uint16, by grid.Path, p grid.Position) {
+	rs.grow(p.Replicas)
 	replica := &rs.replicas[from]
 	if p.Round > replica.pathRound || !by.Relayed {
 		replica.path, replica.pathRound = by, p.Round
@@ -208,6 +217,7 @@ func (r *querier) tendRound(rs *readers) {
 		return
 	}
 	paths := []grid.Path{{}}
+	rs.grow(r.cfg.Sizes(rs.group.id))
 	if rs.turn = (rs.turn + 1) % len(rs.replicas); rs.round.Counted(uint16(rs.turn)) && !rs.replicas[rs.turn].path.Relayed {
 		paths = append(paths, grid.Through(grid.NodeID{Group: rs.group.id, Index: uint16(rs.turn)}))
 	} else if rs.group.path.Relayed {

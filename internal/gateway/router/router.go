@@ -35,7 +35,7 @@ type Config struct {
 	Gateway  uint16 // this gateway's index
 	Gateways int    // how many there are; the others may serve as relays
 	Groups   int    // that run services; more may turn up in routes later
-	Replicas int    // in every group
+	Sizes    grid.Sizes
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
 	// That keeps refusals true on such a network; its cost was not measured. It is off because over TCP it would only turn clean

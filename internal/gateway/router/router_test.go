@@ -444,7 +444,7 @@ func TestAnExpiredCallIsNotSaidToHaveRunAnywhere(t *testing.T) {
 }
 
 func TestASurveyProbesEachLeaderAndOneFollowerInTurn(t *testing.T) {
-	s := newScript(t, func(c *Config) { c.Replicas = 7 })
+	s := newScript(t, func(c *Config) { c.Sizes = grid.AllOf(7) })
 	survey := func(answered bool) (probed []uint16) {
 		s.pass(defaults.Router.SurveyEvery.Get())
 		for _, f := range s.take(grid.FrameProbe) {

@@ -98,7 +98,7 @@ func node(group grid.GroupID, index uint16) grid.NodeID {
 // newScript has groups 0 and 1 and the registry, each led by replica 0, and the service "a" on group 0.
 func newScript(t testing.TB, change ...func(*Config)) *script {
 	s := &script{TB: t, now: time.Hour, open: map[uint64][]grid.AttemptID{}}
-	cfg := Config{Groups: 2, Replicas: 3}
+	cfg := Config{Groups: 2, Sizes: grid.AllOf(3)}
 	for _, f := range change {
 		f(&cfg)
 	}

@@ -100,6 +100,9 @@ type Tuning struct {
 // ID returns the node that c is for.
 func (c *Config) ID() grid.NodeID { return grid.NodeID(c.Node) }
 
+// Replicas returns the size of a replica's own group.
+func (c *Config) Replicas() int { return c.Grid.Size(c.Node.Group) }
+
 // Config reads and checks the folder's configuration.
 func (f Folder) Config() (*Config, error) {
 	c := new(Config)

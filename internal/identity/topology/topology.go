@@ -106,13 +106,46 @@ func (m Member) Possible() bool {
 
 // A Topology is a whole grid.
 type Topology struct {
-	Replicas int `json:"replicas"` // in every group
-	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
+	// DefaultSize is the number of replicas in the registry, and in each group that OtherSizes doesn't name. Ask Size.
+	DefaultSize int `json:"replicas"`
+	// OtherSizes repeats what Members shows, so that a lost member is never taken for a smaller group, whose majority would be too small.
+	OtherSizes map[grid.GroupID]int `json:"group_replicas,omitempty"`
+	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once. Ask OldDisksOf.
 	OldDisks int `json:"old_disks"`
 	// FirstGroups is how many groups the grid began with. Gateways tell the registry of those; any other
 	// joins when its operator says that it runs.
 	FirstGroups int      `json:"first_groups"`
 	Members     []Member `json:"members"`
+}
+
+// Size returns the number of a group's replicas.
+func (t *Topology) Size(g grid.GroupID) int { return cmp.Or(t.OtherSizes[g], t.DefaultSize) }
+
+// SetSize comes before a new group's members are put.
+func (t *Topology) SetSize(g grid.GroupID, replicas int) {
+	if delete(t.OtherSizes, g); replicas == t.DefaultSize {
+		return
+	}
+	if t.OtherSizes == nil {
+		t.OtherSizes = map[grid.GroupID]int{}
+	}
+	t.OtherSizes[g] = replicas
+}
+
+// OldDisksOf gives every group a whole minority of its own, unless the operator has chosen less than that for the grid.
+func (t *Topology) OldDisksOf(g grid.GroupID) int {
+	if t.Size(g) != t.DefaultSize && t.OldDisks >= grid.Minority(t.DefaultSize) {
+		return grid.Minority(t.Size(g))
+	}
+	return t.OldDisks
+}
+
+// CheckSize says why no group can have so many replicas.
+func CheckSize(replicas int) error {
+	if replicas < 1 || replicas > grid.MaxReplicas {
+		return fmt.Errorf("a group has 1 to %d replicas, not %d", grid.MaxReplicas, replicas)
+	}
+	return nil
 }
 
 // Find returns the member that plays a node.
@@ -155,13 +188,21 @@ func (t *Topology) Groups() []grid.GroupID {
 
 // Check reports the first thing that would keep the grid from running.
 func (t *Topology) Check() error {
-	if t.Replicas < 1 || t.Replicas > grid.MaxReplicas {
-		return fmt.Errorf("a group has 1 to %d replicas, not %d", grid.MaxReplicas, t.Replicas)
+	if err := CheckSize(t.DefaultSize); err != nil {
+		return err
+	}
+	sizes := map[grid.GroupID]int{grid.Registry: 0}
+	for g, size := range t.OtherSizes {
+		if err := CheckSize(size); err != nil {
+			return fmt.Errorf("group %v: %w", g, err)
+		} else if g >= grid.MaxGroups {
+			return fmt.Errorf("only a group that runs services has a size of its own, and %v doesn't", g)
+		}
+		sizes[g] = 0
 	}
 	if t.OldDisks < 0 {
 		return errors.New("the number of old disks can't be negative")
 	}
-	sizes := map[grid.GroupID]int{grid.Registry: 0}
 	nodes, addresses := map[Name]bool{}, map[string]bool{}
 	for _, m := range t.Members {
 		err := checkAddress(m.Address)
@@ -174,15 +215,15 @@ func (t *Topology) Check() error {
 			return fmt.Errorf("two nodes have the address %s", m.Address)
 		case m.Generation == 0:
 			return fmt.Errorf("node %v has no generation", m.ID())
-		case m.Node.Group != grid.Gateways && int(m.Node.Index) >= t.Replicas:
-			return fmt.Errorf("node %v is beyond the %d replicas of its group", m.ID(), t.Replicas)
+		case m.Node.Group != grid.Gateways && int(m.Node.Index) >= t.Size(m.Node.Group):
+			return fmt.Errorf("node %v is beyond the %d replicas of its group", m.ID(), t.Size(m.Node.Group))
 		}
 		nodes[m.Node], addresses[m.Address] = true, true
 		sizes[m.Node.Group]++
 	}
 	for g, size := range sizes {
-		if g != grid.Gateways && size != t.Replicas {
-			return fmt.Errorf("group %v has %d replicas, not %d", g, size, t.Replicas)
+		if g != grid.Gateways && size != t.Size(g) {
+			return fmt.Errorf("group %v has %d replicas, not %d", g, size, t.Size(g))
 		}
 	}
 	if t.FirstGroups < 1 || t.FirstGroups > len(t.Groups()) {

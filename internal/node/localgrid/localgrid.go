@@ -43,8 +43,9 @@ type Options struct {
 	Replicas int // in each group and in the registry; default 7
 	Gateways int // default 1
 
-	OldDisks *int                        // see provision.Spec
-	Furnish  func(*provision.Plan) error `json:"-"` // likewise. With it, Dir must not hold a grid
+	OtherSizes map[grid.GroupID]int        // see provision.Spec
+	OldDisks   *int                        // likewise
+	Furnish    func(*provision.Plan) error `json:"-"` // likewise. With it, Dir must not hold a grid
 	// Zones and LeaderZone are LocalZones and LeaderZone in provision.Zoning.
 	Zones      int
 	LeaderZone string

@@ -170,7 +170,7 @@ func (g *Grid) provision() (err error) {
 	}
 	host, port := chooseAddress()
 	g.plan, err = provision.Create(o.Dir, provision.Spec{
-		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: o.OldDisks, Furnish: o.Furnish,
+		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OtherSizes: o.OtherSizes, OldDisks: o.OldDisks, Furnish: o.Furnish,
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
@@ -187,9 +187,9 @@ func (g *Grid) checkShape() error {
 		return fmt.Errorf("%s was provisioned for other machines, which each run `meridian node`", o.Dir)
 	}
 	groups, gateways := len(t.Groups()), len(t.Group(grid.Gateways))
-	if cmp.Or(o.Groups, groups) != groups || cmp.Or(o.Replicas, t.Replicas) != t.Replicas || cmp.Or(o.Gateways, gateways) != gateways {
+	if cmp.Or(o.Groups, groups) != groups || cmp.Or(o.Replicas, t.DefaultSize) != t.DefaultSize || cmp.Or(o.Gateways, gateways) != gateways {
 		return fmt.Errorf("%s holds a grid of another shape (groups: %d, replicas: %d, gateways: %d): "+
-			"leave the numbers out to restart it, or choose another folder", o.Dir, groups, t.Replicas, gateways)
+			"leave the numbers out to restart it, or choose another folder", o.Dir, groups, t.DefaultSize, gateways)
 	}
 	if cmp.Or(o.Zones, g.plan.LocalZones) != g.plan.LocalZones || cmp.Or(o.LeaderZone, g.plan.LeaderZone) != g.plan.LeaderZone {
 		return fmt.Errorf("%s holds a grid with other zones: leave them out to restart it, or choose another folder", o.Dir)

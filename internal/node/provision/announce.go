@@ -107,10 +107,17 @@ func Listed(listed *apiv1.DirectoryResponse) (members []topology.Member) {
 // that it gives out neither again. It refuses if the plan already has, unless that was for the node
 // which is about to be replaced once more. After an error the plan must be read again.
 func (p *Plan) CatchUp(listed *apiv1.DirectoryResponse, replacing ...grid.NodeID) error {
-	changed := false
-	for _, m := range Listed(listed) {
+	changed, theirs := false, topology.Topology{Members: Listed(listed)}
+	for _, group := range theirs.Groups() {
+		if len(p.Grid.Group(group)) == 0 { // the registry lists all members of a group that was added
+			p.Grid.SetSize(group, len(theirs.Group(group)))
+		}
+	}
+	for _, m := range theirs.Members {
 		own, _ := p.Grid.Find(m.ID())
 		switch {
+		case m.Node.Group != grid.Gateways && int(m.Node.Index) >= p.Grid.Size(m.Node.Group):
+			return fmt.Errorf("the grid has a node %v, and this plan's group is smaller: use the newest copy of the plan", m.ID())
 		case m.Generation > own.Generation:
 			m.Signature = ""
 			p.Grid.Put(m)

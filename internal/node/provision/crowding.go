@@ -20,7 +20,7 @@ func (p *Plan) Crowding(members []topology.Member) (warning string) {
 		for _, m := range p.Grid.Group(group) {
 			machine := machineOf(Host(m))
 			if held[machine]++; held[machine] > most {
-				most, warning = held[machine], crowdingText(Host(m), group, held[machine], p.Grid.Replicas)
+				most, warning = held[machine], crowdingText(Host(m), group, held[machine], p.Grid.Size(group))
 			}
 		}
 	}

@@ -77,6 +77,8 @@ type Settings struct {
 // A Spec describes a new grid.
 type Spec struct {
 	Groups, Replicas int
+	// OtherSizes has the groups that are not to have that many replicas.
+	OtherSizes map[grid.GroupID]int
 	// OldDisks is how many old disks a group tolerates when most of it restarts at once. Nil means a whole minority.
 	OldDisks *int
 	// Hosts are dealt the registry's replicas and then each group's: in turn, or spread over their zones.
@@ -120,13 +122,13 @@ func Create(dir string, s Spec) (*Plan, error) {
 		return nil, fmt.Errorf("%s already holds a grid, whose keys would be lost: choose another folder", dir)
 	case s.Groups < 1 || s.Groups > grid.MaxGroups:
 		return nil, fmt.Errorf("a grid has 1 to %d groups, not %d", grid.MaxGroups, s.Groups)
-	case s.Replicas < 1 || s.Replicas > grid.MaxReplicas:
-		return nil, fmt.Errorf("a group has 1 to %d replicas, not %d", grid.MaxReplicas, s.Replicas)
+	case topology.CheckSize(s.Replicas) != nil:
+		return nil, topology.CheckSize(s.Replicas)
 	case len(s.Hosts) == 0 || len(s.Gateways) == 0:
 		return nil, errors.New("a grid needs a host for its replicas, and one for a gateway")
 	}
 	p := &Plan{Settings: s.Settings, Taken: map[string]int{}, dir: dir}
-	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: grid.Minority(s.Replicas), FirstGroups: s.Groups}
+	p.Grid = topology.Topology{DefaultSize: s.Replicas, OldDisks: grid.Minority(s.Replicas), FirstGroups: s.Groups}
 	if s.OldDisks != nil {
 		p.Grid.OldDisks = *s.OldDisks
 	}
@@ -135,7 +137,7 @@ func Create(dir string, s Spec) (*Plan, error) {
 		if n > 0 {
 			group = grid.GroupID(n - 1)
 		}
-		if err := p.placeGroup(group, s.Hosts, n*s.Replicas); err != nil {
+		if err := p.placeGroup(group, cmp.Or(s.OtherSizes[group], s.Replicas), s.Hosts, len(p.Grid.Members)); err != nil {
 			return nil, err
 		}
 	}
@@ -255,7 +257,7 @@ func (p *Plan) Reload() error {
 	if !bytes.Equal(now.key.Encode(), p.key.Encode()) {
 		return fmt.Errorf("the tokens of the grid in %s have been ended meanwhile: try again", p.dir)
 	}
-	p.Grid.Members, p.Taken = now.Grid.Members, now.Taken
+	p.Grid.Members, p.Grid.OtherSizes, p.Taken = now.Grid.Members, now.Grid.OtherSizes, now.Taken
 	return nil
 }
 
@@ -289,18 +291,26 @@ func (p *Plan) Folder(id grid.NodeID) topology.Folder {
 // AddGroup provisions the founders of one more group, on some hosts. As with
 // Replace, nothing is written unless approve accepts it.
 func (p *Plan) AddGroup(hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
+	return p.AddGroupOf(p.Grid.DefaultSize, hosts, approve)
+}
+
+// AddGroupOf is AddGroup for a group of any size.
+func (p *Plan) AddGroupOf(replicas int, hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
+	if err := topology.CheckSize(replicas); err != nil {
+		return 0, err
+	}
 	group := slices.Max(p.Grid.Groups()) + 1
 	if group >= grid.MaxGroups || len(hosts) == 0 {
 		return 0, fmt.Errorf("a new group needs hosts, and a number below %d", grid.MaxGroups)
 	}
 	var members []topology.Member
-	for i := range p.Grid.Replicas {
+	for i := range replicas {
 		members = append(members, topology.Member{Node: topology.Name{Group: group, Index: uint16(i)}})
 	}
 	if err := p.checkFree(members); err != nil {
 		return 0, fmt.Errorf("%w, though the plan has no group %v: bring back the newest %s, or move that away", err, group, planFile)
 	}
-	if err := cmp.Or(p.placeGroup(group, hosts, 0), p.Grid.Check()); err != nil {
+	if err := cmp.Or(p.placeGroup(group, replicas, hosts, 0), p.Grid.Check()); err != nil {
 		return 0, err
 	}
 	if approve != nil {
@@ -319,7 +329,7 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 	if _, ok := p.Grid.Find(id); !ok {
 		return fmt.Errorf("the grid has no node %v", id)
 	}
-	if id.Group != grid.Gateways && p.Grid.Replicas < 3 {
+	if id.Group != grid.Gateways && p.Grid.Size(id.Group) < 3 {
 		return errors.New("in a group of fewer than 3 replicas the others are no majority, and can't vouch for a replacement")
 	}
 	for _, m := range p.Grid.Group(grid.Gateways) {

@@ -80,7 +80,7 @@ func (p *Plan) LearnZones(status *apiv1.StatusResponse) (heard bool) {
 }
 
 // placeGroup gives each of a new group's replicas a host. Without zones they are dealt in turn, from hosts[turn] on.
-func (p *Plan) placeGroup(group grid.GroupID, hosts []string, turn int) error {
+func (p *Plan) placeGroup(group grid.GroupID, replicas int, hosts []string, turn int) error {
 	if err := p.needZones(hosts...); err != nil {
 		return err
 	}
@@ -92,9 +92,13 @@ func (p *Plan) placeGroup(group grid.GroupID, hosts []string, turn int) error {
 	cost := func(host string) []int {
 		machine := machineOf(host)
 		held := inZone[p.Zones[machine]]
-		return []int{max(0, held+1-grid.Minority(p.Grid.Replicas)), onHost[machine], held, nodes[machine]}
+		return []int{max(0, held+1-grid.Minority(replicas)), onHost[machine], held, nodes[machine]}
 	}
-	for i := range p.Grid.Replicas {
+	if err := topology.CheckSize(replicas); err != nil {
+		return err
+	}
+	p.Grid.SetSize(group, replicas)
+	for i := range replicas {
 		host := hosts[(turn+i)%len(hosts)]
 		if len(p.Zones) > 0 {
 			host = slices.MinFunc(hosts, func(a, b string) int { return slices.Compare(cost(a), cost(b)) })
@@ -121,15 +125,15 @@ func (p *Plan) checkZones(group grid.GroupID, zones ...string) error {
 	in := func(zone string) []topology.Member {
 		return slices.DeleteFunc(p.Grid.Group(group), func(m topology.Member) bool { return p.ZoneOf(m) != zone })
 	}
-	unknown, doubt := in(""), ""
+	unknown, doubt, size := in(""), "", p.Grid.Size(group)
 	if len(unknown) > 0 {
 		doubt = fmt.Sprintf(" (counting %d whose zone is unknown, such as %v)", len(unknown), unknown[0].ID())
 	}
 	for _, zone := range zones {
 		held := len(in(zone)) + len(unknown)
-		if zone != "" && held > grid.Minority(p.Grid.Replicas) && !p.AllowZoneLoss {
+		if zone != "" && held > grid.Minority(size) && !p.AllowZoneLoss {
 			return fmt.Errorf("%w: zone %s would have %d of the %d replicas of group %v, which can spare %d%s",
-				ErrZoneLoss, zone, held, p.Grid.Replicas, group, grid.Minority(p.Grid.Replicas), doubt)
+				ErrZoneLoss, zone, held, size, group, grid.Minority(size), doubt)
 		}
 	}
 	return nil

@@ -95,6 +95,14 @@ func Relief(load float64, bytes int64) float64 {
 	return (load + idleLoad) / float64(bytes+1)
 }
 
+// Sizes says how many replicas a group has, as far as a node knows. A group's size never changes. But for a group that was added
+// after the node was provisioned, the answer may be too low until the registry has been heard, though never below 1. So it says whom
+// to ask, and no promise may rest on a majority of it. It may be called from any goroutine.
+type Sizes func(GroupID) int
+
+// AllOf returns the Sizes of a grid in which every group has n replicas.
+func AllOf(n int) Sizes { return func(GroupID) int { return n } }
+
 // Majority is the size of a quorum in a group of n replicas.
 func Majority(n int) int { return n/2 + 1 }
 

@@ -65,12 +65,15 @@ type Position struct {
 	Serves bool // it has a state, and that is not far behind
 	// OpenCut, from a leader, is a backup's cut of which clients may see the later side: see replica/backuphold.go.
 	OpenCut uint64
+	// Replicas is the size of its group, which the gateway may not know yet.
+	Replicas int
 }
 
 // Frame encodes p as a FrameResults.
 func (p Position) Frame() []byte {
 	b := wire.Fixed(append(make([]byte, 0, 32), byte(FrameResults)), p.Round)
-	return wire.Uint(wire.Bool(wire.Bool(wire.Uint(wire.Uint(b, p.End.Term), p.End.Index), p.Counts), p.Serves), p.OpenCut)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(b, p.End.Term), p.End.Index), p.Counts), p.Serves)
+	return wire.Uint(wire.Uint(b, p.OpenCut), p.Replicas)
 }
 
 // ReadPosition takes a FrameResults without its first byte. If the round is 0, that has a ResultHeader next, and no Position.
@@ -79,7 +82,7 @@ func ReadPosition(r *wire.Reader) Position {
 	if round == 0 {
 		return Position{}
 	}
-	return Position{round, LogEnd{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Uint()}
+	return Position{round, LogEnd{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Uint(), int(min(r.Uint(), MaxReplicas))}
 }
 
 // A ResultHeader names the verified state from which the Results behind it come. It is zero for those that need none.

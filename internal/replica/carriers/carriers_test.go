@@ -40,10 +40,16 @@ func TestAParcelIsTakenOnlyFromTheNodeBeforeOnItsPath(t *testing.T) {
 }
 
 func TestNobodyCarriesForTheRegistryItsOwnGroupOrAReplicaThatIsNotThere(t *testing.T) {
-	for _, from := range []grid.NodeID{node(grid.Registry, 0), node(grid.Gateways, 0), node(5, 2), node(1, 3)} {
+	for _, from := range []grid.NodeID{node(grid.Registry, 0), node(grid.Gateways, 0), node(5, 2), node(1, grid.MaxReplicas)} {
 		p := Parcel{From: from, Out: from.Index, In: 1, To: node(5, 0)}
 		if _, valid := p.Next(node(5, 1), node(5, 0), 3); valid {
 			t.Errorf("a parcel from %v is valid", from)
+		}
+	}
+	for carrier, want := range map[uint16]bool{2: true, 3: false} { // the other group is larger than this one
+		p := Parcel{From: node(1, 4), Out: 3, In: carrier, To: node(5, 0)}
+		if _, valid := p.Next(node(5, carrier), node(5, 0), 3); valid != want {
+			t.Errorf("a parcel by carrier %d of 3 is valid: %v", carrier, valid)
 		}
 	}
 }

@@ -52,9 +52,16 @@ func Parcels(content []byte) iter.Seq[Parcel] {
 // Next returns where self is to send a parcel that has come from sender, which is self if it has arrived.
 //
 // It is valid only if sender comes just before self on its path. So a leader believes what group a parcel is from on the word
-// of that group or of its own, and of no third. Nothing of the registry's is carried.
+// of that group or of its own, and of no third. Nothing of the registry's is carried. Replicas is the size of self's group.
 func (p *Parcel) Next(sender, self grid.NodeID, replicas int) (next grid.NodeID, valid bool) {
-	if p.From.Group == p.To.Group || max(p.From.Group, p.To.Group) >= grid.Registry || int(max(p.From.Index, p.Out, p.In, p.To.Index)) >= replicas {
+	if p.From.Group == p.To.Group || max(p.From.Group, p.To.Group) >= grid.Registry {
+		return next, false
+	}
+	own, other := max(p.From.Index, p.Out), max(p.In, p.To.Index)
+	if self.Group == p.To.Group {
+		own, other = other, own
+	}
+	if int(own) >= replicas || other >= grid.MaxReplicas {
 		return next, false
 	}
 	return p.after(self), sender != self && p.after(sender) == self

@@ -66,7 +66,7 @@ func (p *Puller) Restore(atLeast, fresh uint64, missed Wait, done func()) {
 	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: cmp.Or(catchUpSpeed*p.BytesPerSecond, catchUpBytesPerSecond)})
 	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, missed: missed, restored: done}, []*pull{l}
 	p.turn(l)
-	if image, ok := p.Store.Restoring(); ok && image.Index >= atLeast && ownerOf(image.Pin) < p.Replicas {
+	if image, ok := p.Store.Restoring(); ok && image.Index >= atLeast && ownerOf(image.Pin) < p.Sizes(p.Self.Group) {
 		if !p.openImage(l, image) {
 			return
 		}
@@ -119,7 +119,7 @@ func (p *Puller) refuseState(l *pull, why error) {
 // avoids reports whether the peer whose turn it is has sent a wrong state. Those are asked again only if no other
 // is left, or none has served for long: they may have been rebuilt, or have only finished what another had begun.
 func (p *Puller) avoids(l *pull) bool {
-	if l.wrong != 0 && (bits.OnesCount(l.wrong) >= p.Replicas-1 || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt)) {
+	if l.wrong != 0 && (bits.OnesCount(l.wrong) >= p.Sizes(p.Self.Group)-1 || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt)) {
 		l.wrong = 0
 	}
 	return l.wrong&(1<<l.replica) != 0
@@ -163,7 +163,7 @@ func (p *Puller) openImage(l *pull, image store.ImageID) bool {
 // renewLeases keeps a shared image pinned on the peers that are not sending it.
 func (p *Puller) renewLeases(l *pull) {
 	l.renewedAt = p.World.Elapsed()
-	for i := range p.Replicas {
+	for i := range p.Sizes(p.Self.Group) {
 		if l.image.StateHash != 0 && i != int(p.Self.Index) && i != l.replica {
 			p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(i)}, grid.Bulk, (&fetch{image: l.image}).frame())
 		}
@@ -177,7 +177,7 @@ func (l *pull) senderForgot() bool { return l.unknownTo&(1<<ownerOf(l.image.Pin)
 // fetch goes to the sender, so that one lost page doesn't cost a wait for each peer that is down.
 func (p *Puller) seekImage(l *pull) {
 	sender, shared := ownerOf(l.image.Pin), l.image.StateHash != 0
-	gone := l.senderForgot() && (!shared || bits.OnesCount(l.unknownTo) >= p.Replicas-1)
+	gone := l.senderForgot() && (!shared || bits.OnesCount(l.unknownTo) >= p.Sizes(p.Self.Group)-1)
 	switch {
 	case gone || p.Limits.ImageTimeout.Reached(p.World.Elapsed()-l.heardAt-p.imageGrace(l, sender)):
 		p.Event("catch-up begun again")

@@ -49,7 +49,7 @@ func TestAPeerIsBlamedOnlyForAStateThatItSentAlone(t *testing.T) {
 
 	var blamed []bool
 	p := &Puller{
-		Replicas: 3, Store: open(), World: stillWorld{}, Lane: stillWorld{}, PageBytes: 1, BytesPerSecond: 1 << 20, Budget: newAccount(),
+		Sizes: grid.AllOf(3), Store: open(), World: stillWorld{}, Lane: stillWorld{}, PageBytes: 1, BytesPerSecond: 1 << 20, Budget: newAccount(),
 		Limits: &(*limits.Set)(nil).OrDefault().Transfer, NearBytes: new(limits.DiskBytes),
 		NeedImage: func(bool) {}, Cached: func() {}, Progressed: func([]Status) {}, Event: func(string) {}, Failed: must,
 		Refused: func(_ int, alone bool, _ error) { blamed = append(blamed, alone) },

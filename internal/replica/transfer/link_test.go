@@ -15,7 +15,7 @@ func (nearWorld) RoundTrip(grid.NodeID) time.Duration { return 0 }
 
 // One late page may only have met a pause, and the replica that is asked next may be dead.
 func TestOnlyASeriesOfSlowPagesMakesTimeoutsLong(t *testing.T) {
-	p := &Puller{Replicas: 3, World: nearWorld{}, PageBytes: 100, Limits: &limits.Default().Transfer}
+	p := &Puller{Sizes: grid.AllOf(3), World: nearWorld{}, PageBytes: 100, Limits: &limits.Default().Transfer}
 	for _, want := range []time.Duration{8 * time.Second, 16 * time.Second, 32 * time.Second, 40 * time.Second} {
 		p.end(0).link.arrivedAt[0] = -time.Minute
 		p.noteArrival(grid.NodeID{}, page{askedAt: -time.Minute, Page: store.Page{Pairs: make([]byte, 100)}})
@@ -27,7 +27,7 @@ func TestOnlyASeriesOfSlowPagesMakesTimeoutsLong(t *testing.T) {
 
 // S1593: all the pages of a window meet the same pause.
 func TestManyAnswersThatMetOnePauseDoNotMakeTimeoutsLong(t *testing.T) {
-	p := &Puller{Replicas: 3, World: nearWorld{}, PageBytes: 100, Limits: &limits.Default().Transfer}
+	p := &Puller{Sizes: grid.AllOf(3), World: nearWorld{}, PageBytes: 100, Limits: &limits.Default().Transfer}
 	for range 12 {
 		p.noteAnswer(grid.NodeID{}, page{askedAt: -time.Minute})
 	}
@@ -39,7 +39,7 @@ func TestManyAnswersThatMetOnePauseDoNotMakeTimeoutsLong(t *testing.T) {
 // S2650: a sender that has died never says that its image is gone.
 func TestOnlyASeriesOfSlowAnswersKeepsAHalfReadImageLonger(t *testing.T) {
 	for answers, wantKept := range map[int]bool{1: false, 3: true} {
-		p := &Puller{Replicas: 5, World: nearWorld{}, Limits: &limits.Default().Transfer, Event: func(string) {}}
+		p := &Puller{Sizes: grid.AllOf(5), World: nearWorld{}, Limits: &limits.Default().Transfer, Event: func(string) {}}
 		p.Self.Index = 1
 		for range answers {
 			p.end(0).link.slow[0].at = -12 * time.Second

@@ -163,7 +163,7 @@ func (p *Puller) pacedUntil(l *pull) time.Duration {
 // It takes its caller's reading of the clock, since by a later one a wait until now would be over.
 func (p *Puller) noteWait(l *pull, now, until time.Duration) (changed bool) {
 	was := l.HeldBack
-	waits := until >= now && l.inFlight == 0 && l.turns < p.Replicas && l.active() && !l.KeptFresh
+	waits := until >= now && l.inFlight == 0 && l.turns < p.replicas(l) && l.active() && !l.KeptFresh
 	if !waits {
 		l.freeAt = now
 	}

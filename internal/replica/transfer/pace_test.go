@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/budget"
 	"meridian/internal/statemachine/host"
 )
@@ -24,7 +25,7 @@ func TestOnlyACopyThatRelievesItsSourceGoesAheadOfItsCalls(t *testing.T) {
 		{host.Copy{Staged: true}, true, true},
 		{host.Copy{Urgent: true}, false, false},
 	} {
-		p := &Puller{World: stillWorld{}, Limits: defaultLimits(), Budget: newAccount()}
+		p := &Puller{Sizes: grid.AllOf(3), World: stillWorld{}, Limits: defaultLimits(), Budget: newAccount()}
 		c.copy.Move, c.copy.Source, p.end(1).overloaded = 1, 1, c.overloaded
 		l := p.newPull(c.copy)
 		if p.heed(l, page{rest: time.Second, overloaded: c.overloaded}); p.pacedUntil(l) >= time.Second != c.rests {
@@ -37,7 +38,7 @@ func TestOnlyACopyThatRelievesItsSourceGoesAheadOfItsCalls(t *testing.T) {
 func mibPerSecond(ceiling int64, c host.Copy, writeRate int64) int {
 	const mibs = 500
 	w := &tickingWorld{}
-	p := &Puller{World: w, Limits: defaultLimits(), Budget: newAccount(), BytesPerSecond: ceiling}
+	p := &Puller{Sizes: grid.AllOf(3), World: w, Limits: defaultLimits(), Budget: newAccount(), BytesPerSecond: ceiling}
 	c.Move, c.Source = 1, 1
 	l := p.newPull(c)
 	l.writeRate = writeRate

@@ -32,7 +32,7 @@ type Status struct {
 // A Puller fetches what its replica needs. All its methods are called on Lane, and so are its callbacks.
 type Puller struct {
 	Self           grid.NodeID
-	Replicas       int
+	Sizes          grid.Sizes
 	Store          *store.Store
 	World          world.World
 	Lane           world.Lane
@@ -76,12 +76,14 @@ type Puller struct {
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	l := &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now, freeAt: now, wantedAt: now}
+	l := &pull{Copy: c, Status: Status{Move: c.Move}, heardAt: now, turnedAt: now, freeAt: now, wantedAt: now}
+	l.replica = p.counterpart(l)
+	l.partner = l.replica + 1
 	if c.Move == 0 {
 		return l
 	}
 	var willing []int
-	for i, until := range p.end(c.Source).avoidedUntil[:p.Replicas] {
+	for i, until := range p.end(c.Source).avoidedUntil[:p.replicas(l)] {
 		if until <= now {
 			willing = append(willing, i)
 		}
@@ -255,7 +257,7 @@ func (p *Puller) full(taken places) bool {
 // takesPlace reports whether a copy may keep others waiting. One that is stuck, held back or resting doesn't.
 // Nor does one that only keeps up: its mirror waits for our peers, whose places may be taken by the copies that wait here.
 func (p *Puller) takesPlace(l *pull, now time.Duration) bool {
-	return l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.keepsUp() && (!l.Copy.Staged || l.dueAt <= now)
+	return l.refusals < p.replicas(l) && l.BytesPerSecond == 0 && !l.keepsUp() && (!l.Copy.Staged || l.dueAt <= now)
 }
 
 // fetch asks for as many more pages as a copy may have now, if any.
@@ -299,7 +301,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	}
 	f := fetch{
 		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
-		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
+		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.replicas(l)-1,
 		unshared: l.unshared, class: p.class(l), maxBytes: size, from: from, end: w.end,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
@@ -338,6 +340,18 @@ func (p *Puller) senders(l *pull) grid.GroupID {
 	return l.Source
 }
 
+// replicas returns how many that group has, which may be more or fewer than ours.
+func (p *Puller) replicas(l *pull) int { return p.Sizes(p.senders(l)) }
+
+// counterpart returns the sender that has our index, or else one of its own for each move, so that none has to serve two of us in all moves.
+func (p *Puller) counterpart(l *pull) int {
+	self, n := uint64(p.Self.Index), uint64(p.replicas(l))
+	if self < n {
+		return int(self)
+	}
+	return int((self + uint64(l.Copy.Move)) % n)
+}
+
 // changeSenders is for a copy that is needed, and that the source doesn't give. A peer that has taken the service over
 // may have kept it. So from now on the two groups are asked by turns. The copy is unavailable once both have been, and
 // the source has then failed again: its first failure may have been that of a link which is back.
@@ -357,13 +371,13 @@ func (p *Puller) changeSenders(l *pull) {
 
 // turn goes on to the source's next replica.
 func (p *Puller) turn(l *pull) {
-	if l.replica == int(p.Self.Index) && l.refusals == 1 && l.Copy.Move != 0 {
+	if l.replica == p.counterpart(l) && l.refusals == 1 && l.Copy.Move != 0 {
 		// Our counterpart probably leads. Its share is spread over the others, not piled on its neighbour.
-		l.replica += int(l.Copy.Move) % max(1, p.Replicas-1)
+		l.replica += int(l.Copy.Move) % max(1, p.replicas(l)-1)
 	}
-	l.replica, l.turnedAt = (l.replica+1)%p.Replicas, p.World.Elapsed()
-	for i := 0; i < p.Replicas && p.senders(l) == p.Self.Group && (l.replica == int(p.Self.Index) || p.avoids(l)); i++ {
-		l.replica = (l.replica + 1) % p.Replicas
+	l.replica, l.turnedAt = (l.replica+1)%p.replicas(l), p.World.Elapsed()
+	for i := 0; i < p.replicas(l) && p.senders(l) == p.Self.Group && (l.replica == int(p.Self.Index) || p.avoids(l)); i++ {
+		l.replica = (l.replica + 1) % p.replicas(l)
 	}
 }
 
@@ -371,15 +385,15 @@ func (p *Puller) refused(l *pull, v verdict) {
 	now := p.World.Elapsed()
 	p.closeWindow(l)
 	l.account.Refusals++
-	l.dueAt = now + p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
+	l.dueAt = now + p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.replicas(l))
 	switch v {
 	case unknown:
 		l.unknownTo |= 1 << l.replica
 	case forgotten:
 		l.forgottenBy |= 1 << l.replica
 	}
-	askedAll := l.turns >= p.Replicas
-	sourceFailed := bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)
+	askedAll := l.turns >= p.replicas(l)
+	sourceFailed := bits.OnesCount(l.unknownTo) >= grid.Majority(p.replicas(l)) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)
 	switch {
 	case l.borrowing && v == forgotten: // a peer has all of it, but no changes
 		l.lost = true
@@ -390,7 +404,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 		p.changeSenders(l)
 	case (v == soon || v == unknown) && p.lags(l):
 		p.turnAway(l)
-	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt-p.slowSendersGrace(l, l.replica))>>min(2, l.refusals/p.Replicas)):
+	case v == soon && !p.Limits.CheckpointTimeout.Reached((now-l.turnedAt-p.slowSendersGrace(l, l.replica))>>min(2, l.refusals/p.replicas(l))):
 	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
 		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
 		// at whichever replica learns first, and that may be the leader.
@@ -404,7 +418,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 // lags reports whether a sender that has no page yet seems to be behind its peers. A majority of them had started the mirror before
 // we heard of that. If two others have had no page either, they are all waiting for something.
 func (p *Puller) lags(l *pull) bool {
-	return l.Copy.Move != 0 && l.Until != 0 && l.at.Bytes == 0 && l.refusals < min(2, p.Replicas-2) && p.Limits.LagTimeout.Reached(p.World.Elapsed()-l.turnedAt)
+	return l.Copy.Move != 0 && l.Until != 0 && l.at.Bytes == 0 && l.refusals < min(2, p.replicas(l)-2) && p.Limits.LagTimeout.Reached(p.World.Elapsed()-l.turnedAt)
 }
 
 func (p *Puller) turnAway(l *pull) {
@@ -412,7 +426,7 @@ func (p *Puller) turnAway(l *pull) {
 		p.end(l.Source).avoidedUntil[l.replica] = p.World.Elapsed() + staleIntervals*p.Limits.LagTimeout.Get()
 	}
 	l.refusals, l.turns = l.refusals+1, l.turns+1
-	l.shunned = l.shunned || l.turns >= p.Replicas
+	l.shunned = l.shunned || l.turns >= p.replicas(l)
 	p.turn(l)
 }
 
@@ -483,8 +497,8 @@ func (p *Puller) write(l *pull, got page) {
 	if l.holdsUpGroup() {
 		world.Hurry(p.World)
 	}
-	if l.refusals >= p.Replicas {
-		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
+	if l.refusals >= p.replicas(l) {
+		l.refusals = p.replicas(l) - 1 // it goes on insisting, since nobody else has served it
 	}
 	opened := p.open(l, got)
 	if !opened || got.Next == nil {

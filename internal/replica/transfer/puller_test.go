@@ -34,7 +34,7 @@ func pullerOf(t *testing.T, n int, like host.Copy) (*Puller, *tickingWorld) {
 	}
 	w := &tickingWorld{now: time.Second}
 	p := &Puller{
-		Replicas: 3, Store: s, World: w, Lane: w, PageBytes: 1 << 18, Limits: defaultLimits(), NearBytes: new(limits.DiskBytes),
+		Sizes: grid.AllOf(3), Store: s, World: w, Lane: w, PageBytes: 1 << 18, Limits: defaultLimits(), NearBytes: new(limits.DiskBytes),
 		Budget: newAccount(), Progressed: func([]Status) {}, Event: func(string) {}, Failed: func(err error) { t.Fatal(err) },
 	}
 	t.Cleanup(func() { p.Close(); s.Close() })

@@ -24,7 +24,7 @@ type nextStripe struct {
 
 // mayStripe reports whether a copy may have a second sender. One that is held back or in trouble has no use for it.
 func (p *Puller) mayStripe(l *pull) bool {
-	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.Replicas-1
+	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.replicas(l)-1
 }
 
 // stripeBytes is short enough for all of a stripe's pages to be in flight at once, though its sender can only estimate.
@@ -37,8 +37,8 @@ func (p *Puller) openStripe(l *pull) {
 	if l.end == nil || !p.mayStripe(l) {
 		return
 	}
-	if l.partner %= p.Replicas; l.partner == l.replica {
-		l.partner = (l.partner + 1) % p.Replicas
+	if l.partner %= p.replicas(l); l.partner == l.replica {
+		l.partner = (l.partner + 1) % p.replicas(l)
 	}
 	l.ahead = &nextStripe{sender: l.partner, next: l.end}
 	l.ahead.warm = l.finishedBy == 1<<l.partner && p.linkHasRoom(l, &l.ahead.window)

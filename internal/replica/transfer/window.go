@@ -137,7 +137,7 @@ func (p *Puller) closeWindow(l *pull) {
 // timeoutAt returns when a copy gives up the pages in flight, unless one comes. Behind the pages of other copies, a page may take
 // longer than FetchTimeout, so it is given twice as long as the last from that group took. A slow link may need yet more: see link.go.
 func (p *Puller) timeoutAt(l *pull) time.Duration {
-	e, doublings := p.end(p.senders(l)), min(3, l.refusals/p.Replicas)
+	e, doublings := p.end(p.senders(l)), min(3, l.refusals/p.replicas(l))
 	if l.Unavailable { // most senders are down, and one that comes back must soon have its turn. A slow one shows itself by a late page
 		doublings = 0
 	}

@@ -49,6 +49,9 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 	}
 	response := &apiv1.BackupResponse{Status: s, Now: r.now()}
 	response.Groups, response.Retired = r.Membership()
+	for _, id := range response.Groups {
+		response.GroupReplicas = append(response.GroupReplicas, r.size(r.group(id)))
+	}
 	if clock != nil {
 		response.Wait = durationpb.New(r.trustClocks(c, grid.Time(clock.AsTime().UnixNano())))
 	}
@@ -82,6 +85,7 @@ func (r *Registry) Restored(restore machine.Restore) {
 		if signature, signed := restore.Retirements[g.Id]; signed {
 			g.Signature = signature
 		}
+		g.Replicas = 0
 	}
 	r.showLosses()
 	r.holdEgress()

@@ -141,9 +141,10 @@ func (r *Registry) vetNewServices(c *request.Command, services []*apiv1.NewServi
 	return nil
 }
 
-// place returns a group for each service: the one that it names, or else the emptiest that isn't down and has room for the module.
+// place returns a group for each service: the one that it names, or else the emptiest of the largest that isn't down and has room for the module.
+// A smaller group never stands in for those, since nobody would notice that the service has fewer copies than others.
 func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte, partitions bool) ([]uint32, error) {
-	open, room := r.openGroups(), r.roomFor(c, nil)
+	open, room := r.openGroups(r.largestSize(nil)), r.roomFor(c, nil)
 	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
 		open = up
 	}

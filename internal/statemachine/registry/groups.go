@@ -60,11 +60,36 @@ func (r *Registry) takesServices(id uint32) error {
 	return nil
 }
 
-// openGroups returns the groups that take services, and of those the ones that answer, if any do.
-func (r *Registry) openGroups() []*record.Group {
+// size returns the number of a group's replicas, or 0 until the registry is told. Earlier releases didn't record it, and a restore may
+// change it. But gateways name the first groups again at each start, and all members of any other are listed.
+func (r *Registry) size(g *record.Group) (replicas uint32) {
+	if g.Replicas != 0 {
+		return g.Replicas
+	}
+	name := grid.GroupID(g.Id).String()
+	for _, listed := range r.state.Replicas {
+		if listed.Group == name {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+// largestSize returns that of the largest group, besides one, that is meant to stay. It may be down or full just now.
+func (r *Registry) largestSize(besides *record.Group) (replicas uint32) {
+	for _, g := range r.state.Groups {
+		if g != besides && !g.Retired && !g.Condemned && !g.Draining {
+			replicas = max(replicas, r.size(g))
+		}
+	}
+	return replicas
+}
+
+// openGroups returns the groups of at least some size that take services, and of those the ones that answer, if any do.
+func (r *Registry) openGroups(replicas uint32) []*record.Group {
 	var open, answering []*record.Group
 	for _, g := range r.state.Groups {
-		if r.takesServices(g.Id) == nil {
+		if size := r.size(g); r.takesServices(g.Id) == nil && (size == 0 || size >= replicas) {
 			open = append(open, g)
 			if !r.silent(g.Id) {
 				answering = append(answering, g)
@@ -139,7 +164,16 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 			return nil, conflict("the grid has a group %d already, on other machines: its replica %d is at %s", add.Group, old.Index, old.Address)
 		}
 	}
+	size := uint32(len(listed)) // of a reserved group
 	if known {
+		size = r.state.Groups[i].Replicas
+	}
+	if given := uint32(len(add.Addresses)); size != 0 && given != 0 && given != size {
+		return nil, conflict("the grid has a group %d already, of %d replicas and not %d", add.Group, size, given)
+	}
+	size = cmp.Or(size, uint32(len(add.Addresses)))
+	if known {
+		r.state.Groups[i].Replicas = size
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	replicas := make([]*apiv1.Replica, len(add.Addresses))
@@ -158,7 +192,7 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	r.sendRows() // or the new group would get this entry's rows twice
-	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
+	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group, Replicas: size})
 	r.sendTable(add.Group, 0)
 	r.tellDeedKey(add.Group)
 	r.giveBudget(r.state.Groups[i], r.state.ModuleBudget)
@@ -250,7 +284,7 @@ func (r *Registry) setDraining(c *request.Command, d *apiv1.DrainRequest) error 
 	if err := checkAsOf(c, g.DrainingAsOf, "group %d", g.Id); err != nil && g.Draining == d.Undo {
 		return err
 	}
-	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
+	heirs := slices.DeleteFunc(r.openGroups(0), func(heir *record.Group) bool { return heir == g })
 	switch {
 	case g.Condemned:
 		return conflict("group %d is being retired: run meridian retire %[1]d --dead again", g.Id)
@@ -322,7 +356,7 @@ func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
 func (r *Registry) directory() *apiv1.DirectoryResponse {
 	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
 	for _, g := range r.state.Groups {
-		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup, Signature: g.Signature})
+		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup, Signature: g.Signature, Replicas: r.size(g)})
 	}
 	return d
 }

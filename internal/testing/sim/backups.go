@@ -105,6 +105,9 @@ func (b *backups) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.Ba
 	}
 	response.Replicas, response.Formats = uint32(b.s.setup.replicas), b.s.gateways[0].installed.build.set().String()
 	response.HoldsAnswers = true
+	for i, id := range response.Groups {
+		response.GroupReplicas[i] = uint32(b.s.setup.sizeOf(grid.GroupID(id)))
+	}
 	return response, refusal
 }
 

@@ -84,7 +84,7 @@ func (s *simulation) newAgent(id grid.NodeID, life *simworld.Life, disk *install
 		}
 	}
 	return upgrade.NewAgent(upgrade.Config{
-		Self: id, Replicas: s.setup.replicas, World: lazyLanes{life}, Timing: s.setup.rollouts.timing,
+		Self: id, Sizes: s.setup.sizeOf, World: lazyLanes{life}, Timing: s.setup.rollouts.timing,
 		Formats: disk.build.set(), Program: disk.build.program(), Members: s.nodes, Saved: disk.saved,
 		Verify: func(o *upgrade.Order) error {
 			if !bytes.Equal(o.Signature, digestOf(o.Signed())) {

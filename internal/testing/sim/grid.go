@@ -86,7 +86,7 @@ func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
 		config := router.Config{
-			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Replicas: s.setup.replicas,
+			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Sizes: s.knownSizes(),
 			Repeats: s.setup.wide == nil && !s.setup.refusals, Limits: s.newLimits(),
 		}
 		if s.setup.wide != nil {
@@ -104,6 +104,7 @@ func (s *simulation) startGateway(g *gateway) {
 
 // boot founds the grid, and waits until the registry knows every group.
 func (s *simulation) boot() {
+	s.mixSizes()
 	s.say("%v", s.setup)
 	s.say("limits: %v", s.setup.drawn)
 	s.shared = &s.newLimits().Shared
@@ -125,14 +126,14 @@ func (s *simulation) boot() {
 }
 
 func (s *simulation) found(id grid.GroupID) *group {
-	g := &group{id: id, oldDisks: grid.Minority(s.setup.replicas), traces: map[uint64]uint64{}}
+	g := &group{id: id, oldDisks: grid.Minority(s.setup.sizeOf(id)), traces: map[uint64]uint64{}}
 	if len(s.gateways) > 0 {
 		g.founded = s.gateways[0].installed.build
 	}
 	if s.setup.oneOldDisk {
 		g.oldDisks = 1
 	}
-	for i := range s.setup.replicas {
+	for i := range s.setup.sizeOf(id) {
 		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
 		m.installed.build = g.founded
 		if err := s.format(m); err != nil {

@@ -14,7 +14,8 @@ import (
 // bug that needs one thing to happen many times is hidden by a run that does a little of everything.
 type setup struct {
 	groups, replicas, gateways int
-	oneOldDisk                 bool // the operator has chosen that, in place of a whole minority
+	sizes                      []int // of the groups that run services, in turn, if those differ: see sizes.go
+	oneOldDisk                 bool  // the operator has chosen that, in place of a whole minority
 	zoning
 	stubborn bool                  // a replica that diverges does so again each time that it runs the same entry
 	swayed   bool                  // and it then gives other replies, and makes other calls
@@ -57,6 +58,9 @@ type setup struct {
 
 func (s setup) String() string {
 	text := fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
+	if s.sizes != nil {
+		text = fmt.Sprintf("%d groups of %v in turn, a registry of %d, %d gateways", s.groups, s.sizes, s.replicas, s.gateways)
+	}
 	if s.oneOldDisk {
 		text += ", --old-disks 1"
 	}

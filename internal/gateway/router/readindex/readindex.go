@@ -25,7 +25,7 @@ import "meridian/internal/protocol/grid"
 // A Round gathers the answers to one question.
 type Round struct {
 	ID       uint64 // no earlier round has had it, in any life of the gateway
-	Replicas int
+	Replicas int    // it rises to what the answers say, so a gateway that knows too few of a new group's replicas still waits for a majority
 
 	counted [grid.MaxReplicas]bool
 	count   int
@@ -37,6 +37,7 @@ func (r *Round) Take(from uint16, p grid.Position) (complete bool) {
 	if p.Round != r.ID || !p.Counts || r.counted[from] || r.Complete() {
 		return false
 	}
+	r.Replicas = max(r.Replicas, p.Replicas)
 	if r.counted[from], r.count = true, r.count+1; p.End.Compare(r.latest) > 0 {
 		r.latest = p.End
 	}
