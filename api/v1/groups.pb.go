@@ -1713,7 +1713,7 @@ type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, "registry" or "gateway"
 	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`        // host:port
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`        // host:port, or ":0" for a gateway that has been removed
 	Generation    uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of its credentials; lower ones are no longer accepted
 	Signature     []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"`  // the authority's, for any generation but the first: see docs/security.md
 	unknownFields protoimpl.UnknownFields

@@ -72,3 +72,15 @@ func parseHosts(flag string, typed []string, zoning *provision.Zoning) ([]string
 	}
 	return hosts, nil
 }
+
+// addHostFlag takes one new machine, and its zone.
+func addHostFlag(cmd *cobra.Command, host *string, zoning *provision.Zoning, note string) {
+	cmd.Flags().Func("host", "the new machine's `name`, or \"NAME zone=ZONE\" "+note, func(text string) error {
+		hosts, err := zoning.AddHosts(text)
+		if len(hosts) != 1 {
+			return cmp.Or(errors.Unwrap(err), errors.New("name one host"))
+		}
+		*host = hosts[0]
+		return nil
+	})
+}

@@ -333,13 +333,19 @@ func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, r
 	return report(cmd, map[string]any{"group": group, "replicas": replicas}, "Group %v is part of the grid. %s", group, then)
 }
 
+// openCurrent is openLocal for a change that a grid of an earlier build can't take.
+func openCurrent(cmd *cobra.Command, remoteFlags ...string) (*localgrid.Grid, error) {
+	g, err := openLocal(cmd, namedEndpoints(cmd), remoteFlags...)
+	if err == nil && slices.Compare(g.Formats(), formats.Current) < 0 {
+		return nil, errOlderGrid()
+	}
+	return g, err
+}
+
 func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, replicas int) error {
-	g, err := openLocal(cmd, namedEndpoints(cmd), "hosts", "hosts-file")
+	g, err := openCurrent(cmd, "hosts", "hosts-file")
 	if err != nil {
 		return err
-	}
-	if slices.Compare(g.Formats(), formats.Current) < 0 {
-		return errOlderGrid()
 	}
 	ctx, cancel := readiness(cmd)
 	defer cancel()
@@ -450,14 +456,7 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 			}, id)
 		},
 	}
-	cmd.Flags().Func("host", "the new machine's `name`, or \"NAME zone=ZONE\" (default: the old one's)", func(text string) error {
-		hosts, err := given.AddHosts(text)
-		if len(hosts) != 1 {
-			return cmp.Or(errors.Unwrap(err), errors.New("name one host"))
-		}
-		host = hosts[0]
-		return nil
-	})
+	addHostFlag(cmd, &host, &given, "(default: the old one's)")
 	addZoneLossFlag(cmd, &given.AllowZoneLoss)
 	// Gains a way to replace a replica while no gateway or registry answers; the time saved was not measured. Off, since without
 	// the check a group can lose a replica that it can't spare. Turn it on only if those are down, and you know that the rest of

@@ -78,10 +78,8 @@ func (l *sharedList) answer(q *control.Question) *control.Report {
 // withPeers calls a function for each other gateway, side by side.
 func (g *Gateway) withPeers(f func(grid.NodeID)) {
 	var all sync.WaitGroup
-	for i := range g.cfg.Router.Gateways() {
-		if peer := (grid.NodeID{Group: grid.Gateways, Index: uint16(i)}); peer != g.cfg.Router.Self() {
-			all.Go(func() { f(peer) })
-		}
+	for _, peer := range g.cfg.Router.Peers() {
+		all.Go(func() { f(peer) })
 	}
 	all.Wait()
 }

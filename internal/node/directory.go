@@ -19,6 +19,7 @@ import (
 
 var (
 	errReplaced = errors.New("this node has been replaced")
+	errRemoved  = errors.New("this gateway has been removed from its grid: it must not be started again")
 	errUnsigned = errors.New("a replacement in this node's group was named without the authority's signature")
 	errRetired  = errors.New("this node's group has been retired: it must not be started again")
 )
@@ -36,17 +37,19 @@ var (
 //
 // Peers take a node's word on its group, so it must never believe a damaged file. One counts as lost, and the own group is in both.
 type directory struct {
-	path      string
-	self      topology.Member
-	log       *slog.Logger
-	notes     rate.Sometimes // or a peer that keeps raising a generation would fill the log
-	changed   func()         // called under mu
-	replaced  func(error)    // called when self turns out to be old
-	authority grid.SignatureCheck
-	doubts    chan struct{} // some peer is unknown or unreachable
+	path       string
+	self       topology.Member
+	configured []topology.Member
+	log        *slog.Logger
+	notes      rate.Sometimes // or a peer that keeps raising a generation would fill the log
+	changed    func()         // called under mu
+	replaced   func(error)    // called when self turns out to be old
+	authority  grid.SignatureCheck
+	doubts     chan struct{} // some peer is unknown or unreachable
 
-	members atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
-	sizes   atomic.Pointer[map[grid.GroupID]int]            // likewise
+	members  atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
+	sizes    atomic.Pointer[map[grid.GroupID]int]            // likewise
+	gateways atomic.Pointer[[]uint16]                        // likewise
 
 	mu      sync.Mutex
 	learned map[topology.Name]topology.Member // what the file holds,
@@ -57,7 +60,7 @@ type directory struct {
 
 func openDirectory(folder topology.Folder, configured []topology.Member, self topology.Member, log *slog.Logger) (*directory, error) {
 	d := &directory{
-		path: folder.Path(topology.PeersFile), self: self, log: log, notes: rate.Sometimes{First: 1000, Interval: 10 * time.Second},
+		path: folder.Path(topology.PeersFile), self: self, configured: configured, log: log, notes: rate.Sometimes{First: 1000, Interval: 10 * time.Second},
 		doubts: make(chan struct{}, 1), learned: map[topology.Name]topology.Member{},
 	}
 	if err := topology.ReadSealed(d.path, &d.learned); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -87,21 +90,32 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 }
 
 func (d *directory) publish(members map[grid.NodeID]topology.Member) {
-	sizes := map[grid.GroupID]int{}
+	sizes, gateways := map[grid.GroupID]int{}, []uint16{}
 	for id, m := range members {
+		// A gateway that was added later is signed, as a replacement is. Anyone can name a founder.
+		if id.Group == grid.Gateways && !m.Removed() && (m.Generation > 1 || slices.ContainsFunc(d.configured, func(c topology.Member) bool { return c.Node == m.Node })) {
+			gateways = append(gateways, id.Index)
+		}
 		if m.Possible() {
 			sizes[id.Group] = max(sizes[id.Group], int(id.Index)+1)
 		}
 	}
 	d.members.Store(&members)
 	d.sizes.Store(&sizes)
+	slices.Sort(gateways)
+	d.gateways.Store(&gateways)
 }
+
+// Gateways returns the indices of those that the grid has now. The caller must not change them.
+func (d *directory) Gateways() []uint16 { return *d.gateways.Load() }
 
 // Size is the node's grid.Sizes. A frame to the one replica that it gives an unknown group has the registry asked.
 func (d *directory) Size(group grid.GroupID) int { return max(1, (*d.sizes.Load())[group]) }
 
 func (d *directory) checkSelf() error {
-	if m, _ := d.Find(d.self.ID()); m.Generation > d.self.Generation {
+	if m, _ := d.Find(d.self.ID()); m.Removed() {
+		return errRemoved
+	} else if m.Generation > d.self.Generation {
 		return fmt.Errorf("%w by generation %d, at %s: it must not be started again", errReplaced, m.Generation, m.Address)
 	}
 	return nil
@@ -115,15 +129,12 @@ func (d *directory) Find(id grid.NodeID) (topology.Member, bool) {
 
 // Replacements implements transport.Directory.
 func (d *directory) Replacements(group grid.GroupID) (members []topology.Member) {
-	for index := uint16(0); ; index++ {
-		m, ok := d.Find(grid.NodeID{Group: group, Index: index})
-		if !ok {
-			return members
-		}
-		if m.Generation > 1 {
+	for index := range uint16(d.Size(group)) {
+		if m, _ := d.Find(grid.NodeID{Group: group, Index: index}); m.Generation > 1 {
 			members = append(members, m)
 		}
 	}
+	return members
 }
 
 // Hear implements transport.Directory. It ignores a replacement that is not signed. That may yet be true, if an older build has made

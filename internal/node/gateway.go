@@ -64,7 +64,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}()
 	w.Timeline, w.Watchdog, config.Timeline = n.timeline, n.watchdog, n.timeline
 	config.Router = router.New(router.Config{
-		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
+		Gateway: n.self.Node.Index, Gateways: n.directory.Gateways,
 		Groups: len(config.Groups), Sizes: config.Sizes, Lease: lease, Timeline: n.timeline,
 		Keep: n.keptRetirees,
 	}, w)

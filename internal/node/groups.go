@@ -44,8 +44,8 @@ func (n *node) introduce(ctx context.Context) {
 		return
 	}
 	for process.Sleep(ctx, introduceEvery) {
-		for _, gateway := range n.config.Grid.Group(grid.Gateways) {
-			n.transport.Send(gateway.ID(), grid.Urgent, []byte{byte(grid.FrameProbe)})
+		for _, index := range n.directory.Gateways() {
+			n.transport.Send(grid.NodeID{Group: grid.Gateways, Index: index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
 		}
 	}
 }

@@ -179,7 +179,7 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 	} else {
 		err = n.runReplica(ctx, engine)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errRetired) || errors.Is(cause, errHandBack) {
+	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errRemoved) || errors.Is(cause, errRetired) || errors.Is(cause, errHandBack) {
 		return cause
 	}
 	if next := successorOf(ctx); next != nil {

@@ -120,10 +120,10 @@ func (s *surveyor) Agent() *upgrade.Agent { return s.node.upgrader.agent.Load() 
 // Members implements admin.Upgrader.
 func (s *surveyor) Members() []grid.NodeID { return s.node.memberIDs() }
 
-// members returns all the nodes that this one knows of, in order, but for those of retired groups.
+// members returns all the nodes that this one knows of, in order, but for those of retired groups, and removed gateways.
 func (n *node) members() []topology.Member {
 	all := slices.SortedFunc(maps.Values(*n.directory.members.Load()), func(a, b topology.Member) int { return topology.Compare(a.ID(), b.ID()) })
-	return slices.DeleteFunc(all, func(m topology.Member) bool { return n.retirees.has(m.Node.Group) })
+	return slices.DeleteFunc(all, func(m topology.Member) bool { return n.retirees.has(m.Node.Group) || m.Removed() })
 }
 
 func (n *node) memberIDs() (ids []grid.NodeID) {

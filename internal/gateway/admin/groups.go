@@ -133,11 +133,7 @@ func (s *Server) spread(ctx context.Context, listed *apiv1.DirectoryResponse, ne
 			nodes = append(nodes, s.replicasOf(grid.GroupID(g.Group))...)
 		}
 	}
-	for index := range s.gateways(listed) { // one that has not heard would relay for it
-		if node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self() {
-			nodes = append(nodes, node)
-		}
-	}
+	nodes = append(nodes, s.cfg.Router.Peers()...) // one that has not heard would relay for it
 	nodes = slices.DeleteFunc(nodes, func(n grid.NodeID) bool {
 		return slices.ContainsFunc(news, func(r *apiv1.Replica) bool { return n.Group.String() == r.Group && uint32(n.Index) == r.Index })
 	})
@@ -166,7 +162,9 @@ func (s *Server) generationMet(replica *apiv1.Replica) uint32 {
 func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
 	group, err := grid.ParseGroup(replica.GetGroup())
 	live := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(group) && !g.Retired })
-	if err != nil || !live && group != grid.Registry {
+	if err == nil && group == grid.Gateways && replica.Address == grid.NoMachine {
+		return s.checkOtherGateways(ctx, replica.Index, listed)
+	} else if err != nil || !live && group != grid.Registry {
 		return nil // a gateway keeps nothing, and of the rest the registry says why
 	}
 	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool {
@@ -195,6 +193,27 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 				ready, nameOf(group), grid.Majority(s.cfg.Sizes(group)))
 		}
 	}
+}
+
+// checkOtherGateways refuses to remove a gateway unless another answers.
+func (s *Server) checkOtherGateways(ctx context.Context, index uint32, listed *apiv1.DirectoryResponse) error {
+	if err := s.learn(listed); err != nil {
+		return err
+	}
+	self := uint32(s.cfg.Router.Self().Index)
+	removed := func(r *apiv1.Replica) bool {
+		return r.Group == grid.Gateways.String() && r.Index == self && r.Address == grid.NoMachine
+	}
+	if self != index && !slices.ContainsFunc(listed.Replicas, removed) {
+		return nil
+	}
+	if slices.Contains(inParallel(s.cfg.Router.Peers(), func(node grid.NodeID) bool {
+		_, err := s.askNode(ctx, node, retiredQuestion, queryTimeout)
+		return err == nil && uint32(node.Index) != index
+	}), true) {
+		return nil
+	}
+	return errorf(connect.CodeFailedPrecondition, "no other gateway answers, and a grid needs one: start or add another first")
 }
 
 // provenHealthQuestion isn't answered by a replica whose disk has begun to hang, however lately.
@@ -391,7 +410,7 @@ func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest,
 		if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
 			return errors.New("the registry no longer answers")
 		}
-		return errors.Unwrap(s.checkWarned(q, listed, s.cfg.Router.Gateways(), informed))
+		return errors.Unwrap(s.checkWarned(q, listed, s.cfg.Sizes(grid.Gateways), informed))
 	}
 	if err := check(); err != nil {
 		return err
@@ -404,27 +423,16 @@ func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest,
 	}
 	waiting, cancel := context.WithTimeout(ctx, gatewayTimeout)
 	defer cancel()
-	for index := range s.gateways(listed) {
-		for node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self(); {
+	for _, node := range s.cfg.Router.Peers() {
+		for {
 			if report, _ := s.askNode(waiting, node, retiredQuestion, glanceTimeout); slices.Contains(report.GetRetired(), id) {
 				break
 			} else if !process.Sleep(waiting, electionPoll) {
-				return fmt.Errorf("so many groups are gone that every gateway must know, and %v doesn't: bring it back, or erase and replace it", node)
+				return fmt.Errorf("so many groups are gone that every gateway must know, and %v doesn't: bring it back, or erase it and then replace or remove it", node)
 			}
 		}
 	}
 	return check() // a new machine may have answered in an old one's place
-}
-
-// gateways returns how many the grid has.
-func (s *Server) gateways(listed *apiv1.DirectoryResponse) int {
-	gateways := s.cfg.Router.Gateways()
-	for _, r := range listed.Replicas {
-		if r.Group == grid.Gateways.String() {
-			gateways = max(gateways, int(r.Index)+1)
-		}
-	}
-	return gateways
 }
 
 // gatewayTimeout ends well before a command's default timeout, so that the operator is told which gateway it is.
@@ -493,7 +501,7 @@ func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) err
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
 		return err
 	}
-	return s.checkWarned(q, listed, s.cfg.Router.Gateways(), live)
+	return s.checkWarned(q, listed, s.cfg.Sizes(grid.Gateways), live)
 }
 
 func (s *Server) answers(ctx context.Context, id uint32) bool {

@@ -43,7 +43,7 @@ func (s *script) avoided(address string, number uint64) grid.GroupSet {
 var inGroupOne = grid.OnwardWait{Wait: long, Group: 1}
 
 func TestTheGroupInWhichCallsWaitIsTheOneThatIsOverloaded(t *testing.T) {
-	s := newScript(t, func(c *Config) { c.Gateways = 2 })
+	s := newScript(t, func(c *Config) { c.Gateways = FixedGateways(2) })
 	n := s.pileUp(time.Second, inGroupOne)
 	if avoid := s.avoided("a", n); avoid != 1<<1 || fmt.Sprint(s.Overloaded()) != "map[1:0]" || len(s.take(grid.FrameOverload)) != 1 {
 		t.Fatalf("it avoids %b, and finds %v overloaded", avoid, s.Overloaded())
@@ -202,7 +202,7 @@ func TestAnOverloadFollowsItsBacklogToAnotherGroup(t *testing.T) {
 
 // S1220.
 func TestAGatewayThatStartsAmidAFloodLearnsOfItFromTheOthers(t *testing.T) {
-	old := newScript(t, func(c *Config) { c.Gateways = 2 })
+	old := newScript(t, func(c *Config) { c.Gateways = FixedGateways(2) })
 	old.limits.OverloadLinger.Set(time.Hour)
 	old.pileUp(time.Second, inGroupOne)
 	old.passLed(defaults.Router.SurveyEvery.Get())

@@ -21,7 +21,7 @@ func (t *tracker) sendFrames() {
 			continue
 		}
 		t.links.sendFrame(g)
-		pause := time.Duration(t.cfg.Gateways) * t.limits.FramePause.Use()
+		pause := time.Duration(len(t.cfg.Gateways())) * t.limits.FramePause.Use()
 		g.filled, g.pausedUntil = false, t.now+t.limits.MaxFramePause.Clamp(pause)
 	}
 	t.filled = t.filled[:0]
@@ -30,7 +30,7 @@ func (t *tracker) sendFrames() {
 // paceBy is given the number of answers that one of a group's entries had for this gateway. Each small entry earns LongGap, so
 // briskUntil gets ahead of the clock only if they come more often than that.
 func (t *tracker) paceBy(g *group, answers int) {
-	if !t.limits.BriskAnswers.Exceeded(answers * t.cfg.Gateways) {
+	if !t.limits.BriskAnswers.Exceeded(answers * len(t.cfg.Gateways())) {
 		memory := t.limits.BriskMemory.Use()
 		g.briskUntil = min(max(g.briskUntil, t.now-memory)+t.cfg.Limits.Replica.LongGap.Get(), t.now+memory)
 	}

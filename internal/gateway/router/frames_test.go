@@ -8,7 +8,7 @@ import (
 )
 
 func TestAFrameOfCallsWaitsForAnAnswerToTheLastOrForAPause(t *testing.T) {
-	s := newScript(t, func(c *Config) { c.Gateways = 3 })
+	s := newScript(t, func(c *Config) { c.Gateways = FixedGateways(3) })
 	s.limits.FramePause.Set(2 * time.Millisecond)
 	expect := func(when string, calls int) {
 		t.Helper()
@@ -43,7 +43,7 @@ func TestFramesDoNotWaitWhileEntriesAreFrequentAndSmall(t *testing.T) {
 		{"one with large entries", ms, 0, 3, 1},
 		{"a brisk one that has fallen silent", ms, 20 * ms, 2, 1},
 	} {
-		s, number := newScript(t, func(c *Config) { c.Gateways = 3 }), uint64(1)
+		s, number := newScript(t, func(c *Config) { c.Gateways = FixedGateways(3) }), uint64(1)
 		call := func() uint64 {
 			number++
 			s.call("a", number)

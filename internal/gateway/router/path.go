@@ -20,7 +20,7 @@ type path struct {
 	grid.Path
 	awaited      bool          // no leader has answered a probe on this path
 	awaitedSince time.Duration // since this time
-	gateway      int           // the last one tried as a relay
+	gateway      int           // the last one tried as a relay, by its place in Config.Gateways
 }
 
 func (l *links) sendBy(p grid.Path, to grid.NodeID, frame []byte) {
@@ -31,7 +31,7 @@ func (l *links) sendBy(p grid.Path, to grid.NodeID, frame []byte) {
 // It also carries the long waits for the group's services, so that any gateway's status can show them.
 func (l *links) probeFrame(g *group) []byte {
 	clock := &control.Clock{
-		Shown: int64(l.world.Now()), Followed: int64(l.wall.Now()), Gateways: uint32(l.cfg.Gateways), LongWaits: g.longWaits,
+		Shown: int64(l.world.Now()), Followed: int64(l.wall.Now()), Gateways: uint32(len(l.cfg.Gateways())), LongWaits: g.longWaits,
 	}
 	if g.time.Wall != 0 {
 		clock.Carried, clock.CarriedOffset = int64(g.time.Wall.Add(l.now-g.timeAt)), int64(g.time.Wall-g.time.Steady)
@@ -49,9 +49,9 @@ func (l *links) probe(g *group) {
 	if g.path.Relayed {
 		l.probeBy(g.path.Path, g)
 	}
-	if l.cfg.Gateways > 1 && l.broken(g) {
-		if g.path.gateway = (g.path.gateway + 1) % l.cfg.Gateways; g.path.gateway != int(l.cfg.Gateway) {
-			l.probeBy(grid.Through(grid.NodeID{Group: grid.Gateways, Index: uint16(g.path.gateway)}), g)
+	if all := l.cfg.Gateways(); len(all) > 1 && l.broken(g) {
+		if g.path.gateway = (g.path.gateway + 1) % len(all); all[g.path.gateway] != l.cfg.Gateway {
+			l.probeBy(grid.Through(grid.NodeID{Group: grid.Gateways, Index: all[g.path.gateway]}), g)
 		}
 	}
 }

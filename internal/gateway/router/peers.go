@@ -8,7 +8,26 @@ import (
 )
 
 // Gateways returns how many there are.
-func (r *Router) Gateways() int { return r.cfg.Gateways }
+func (r *Router) Gateways() int { return len(r.cfg.Gateways()) }
+
+// Peers returns the other gateways.
+func (r *Router) Peers() (peers []grid.NodeID) {
+	for _, index := range r.cfg.Gateways() {
+		if index != r.cfg.Gateway {
+			peers = append(peers, grid.NodeID{Group: grid.Gateways, Index: index})
+		}
+	}
+	return peers
+}
+
+// FixedGateways is Config.Gateways for a grid that keeps the n that it began with.
+func FixedGateways(n int) func() []uint16 {
+	all := make([]uint16, n)
+	for i := range all {
+		all[i] = uint16(i)
+	}
+	return func() []uint16 { return all }
+}
 
 // StandIn has a function answer the questions for the registry that other gateways put to this one. It is called on the lane, and must not block.
 func (r *Router) StandIn(answer func(*control.Question) *control.Report) {

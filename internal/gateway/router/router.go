@@ -32,9 +32,10 @@ import (
 
 // Config describes the grid to a router.
 type Config struct {
-	Gateway  uint16 // this gateway's index
-	Gateways int    // how many there are; the others may serve as relays
-	Groups   int    // that run services; more may turn up in routes later
+	Gateway uint16 // this gateway's index
+	// Gateways returns the indices of all that the grid has now, from any goroutine. The others may serve as relays.
+	Gateways func() []uint16
+	Groups   int // that run services; more may turn up in routes later
 	Sizes    grid.Sizes
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
@@ -77,6 +78,9 @@ type Router struct {
 // New starts a router. The caller has the world deliver to it.
 func New(cfg Config, w world.World) *Router {
 	cfg.Limits = cfg.Limits.OrDefault()
+	if cfg.Gateways == nil {
+		cfg.Gateways = FixedGateways(0)
+	}
 	e := &env{cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief), wall: world.NewWallClock(w, &cfg.Limits.Clock)}
 	r := &Router{env: e}
 	e.after = r.after
@@ -272,10 +276,8 @@ func (r *Router) sampleQueues() {
 }
 
 func (r *Router) warnGateways(kind grid.FrameKind, tenant string) {
-	for i := range uint16(r.cfg.Gateways) {
-		if i != r.cfg.Gateway {
-			r.world.Send(grid.NodeID{Group: grid.Gateways, Index: i}, grid.Urgent, append([]byte{byte(kind)}, tenant...))
-		}
+	for _, peer := range r.Peers() {
+		r.world.Send(peer, grid.Urgent, append([]byte{byte(kind)}, tenant...))
 	}
 }
 

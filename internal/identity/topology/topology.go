@@ -89,6 +89,9 @@ func (m Member) Supersedes(known Member) bool {
 	return m.Generation > known.Generation || m.Generation == known.Generation && m.Address == known.Address && m.Signature != "" && known.Signature == ""
 }
 
+// Removed reports whether m only says that a gateway has no machine any more. A Topology has no such member.
+func (m Member) Removed() bool { return m.Node.Group == grid.Gateways && m.Address == grid.NoMachine }
+
 // ID returns the node that m plays.
 func (m Member) ID() grid.NodeID { return grid.NodeID(m.Node) }
 
@@ -99,7 +102,7 @@ const maxAddressBytes = 512
 func (m Member) Possible() bool {
 	nodes := uint16(grid.MaxReplicas)
 	if m.Node.Group == grid.Gateways {
-		nodes = grid.MaxGroups // as many as the registry takes
+		nodes = grid.MaxGateways
 	}
 	return m.Node.Index < nodes && len(m.Address) <= maxAddressBytes
 }

@@ -40,6 +40,9 @@ func (g *Grid) claim() (release func(), err error) {
 }
 
 func (g *Grid) loadChanged() error {
+	g.mu.Lock()
+	g.nodes = slices.DeleteFunc(g.nodes, func(n *Node) bool { return g.plan.Latest(n.ID).Removed() })
+	g.mu.Unlock()
 	return g.load(slices.DeleteFunc(slices.Clone(g.plan.Grid.Members), func(m topology.Member) bool {
 		n := g.Node(m.ID())
 		return n != nil && n.generation == m.Generation || g.options.Host != "" && provision.Host(m) != g.options.Host

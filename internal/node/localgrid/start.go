@@ -60,7 +60,7 @@ func (g *Grid) start(ctx context.Context) error {
 		}
 		defer g.dropOldBinary()
 	}
-	if err = g.bringUp(ctx, idle); err == nil && g.Node(grid.NodeID{Group: grid.Gateways}) != nil {
+	if err = g.bringUp(ctx, idle); err == nil && len(g.Group(grid.Gateways)) > 0 {
 		err = g.announceGroups(ctx)
 	}
 	if err == nil && len(idle) < len(g.Nodes()) {

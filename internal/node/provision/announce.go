@@ -114,13 +114,16 @@ func (p *Plan) CatchUp(listed *apiv1.DirectoryResponse, replacing ...grid.NodeID
 		}
 	}
 	for _, m := range theirs.Members {
-		own, _ := p.Grid.Find(m.ID())
+		own := p.Latest(m.ID())
 		switch {
 		case m.Node.Group != grid.Gateways && int(m.Node.Index) >= p.Grid.Size(m.Node.Group):
 			return fmt.Errorf("the grid has a node %v, and this plan's group is smaller: use the newest copy of the plan", m.ID())
+		case m.Generation > own.Generation && m.Removed():
+			p.put(m)
+			changed = true
 		case m.Generation > own.Generation:
 			m.Signature = ""
-			p.Grid.Put(m)
+			p.put(m)
 			_, portText, _ := net.SplitHostPort(m.Address)
 			port, _ := strconv.Atoi(portText)
 			sharers := p.sharers(Host(m))

@@ -101,6 +101,8 @@ type Plan struct {
 	Grid topology.Topology `json:"grid"`
 	// Taken counts the nodes that each host has ever had, so that no port is given out twice.
 	Taken map[string]int `json:"taken"`
+	// Removed has the generation that has ended each gateway which the grid no longer has.
+	Removed map[topology.Name]uint32 `json:"removed_gateways,omitempty"`
 
 	dir       string
 	authority *pki.Authority
@@ -257,7 +259,7 @@ func (p *Plan) Reload() error {
 	if !bytes.Equal(now.key.Encode(), p.key.Encode()) {
 		return fmt.Errorf("the tokens of the grid in %s have been ended meanwhile: try again", p.dir)
 	}
-	p.Grid.Members, p.Grid.OtherSizes, p.Taken = now.Grid.Members, now.Grid.OtherSizes, now.Taken
+	p.Grid.Members, p.Grid.OtherSizes, p.Taken, p.Removed = now.Grid.Members, now.Grid.OtherSizes, now.Taken, now.Removed
 	return nil
 }
 
@@ -332,10 +334,17 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 	if id.Group != grid.Gateways && p.Grid.Size(id.Group) < 3 {
 		return errors.New("in a group of fewer than 3 replicas the others are no majority, and can't vouch for a replacement")
 	}
+	if id.Group == grid.Gateways {
+		return p.checkTokenKey()
+	}
+	return nil
+}
+
+func (p *Plan) checkTokenKey() error {
 	for _, m := range p.Grid.Group(grid.Gateways) {
 		text, _ := os.ReadFile(p.Folder(m.ID()).Path(topology.TokenKeyFile))
-		if key, err := token.ParseKey(text); id.Group == grid.Gateways && err == nil && !bytes.Equal(key.Encode(), p.key.Encode()) {
-			return ErrNotOurs // the replacement would bring ended tokens back
+		if key, err := token.ParseKey(text); err == nil && !bytes.Equal(key.Encode(), p.key.Encode()) {
+			return ErrNotOurs // a new gateway would bring ended tokens back
 		}
 	}
 	return nil
@@ -351,10 +360,13 @@ func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member
 // A leap passes more generations than any other copy of the plan will give out one by one. There is room for thousands of leaps.
 const minLeap, maxLeap = 1 << 10, 1 << 21
 
+// Leap draws the number of generations in one.
+func Leap() uint32 { return minLeap + random.Uint32N(maxLeap-minLeap) }
+
 // ReplaceByLeap is Replace for when other copies of the plan may give out generations that this one doesn't know of. It draws
 // one at random, since two machines of one generation would both be counted. Of two that differ, the higher ends the other.
 func (p *Plan) ReplaceByLeap(id grid.NodeID, host string, approve func(topology.Member) error) (topology.Member, error) {
-	return p.replace(id, host, minLeap+random.Uint32N(maxLeap-minLeap), approve)
+	return p.replace(id, host, Leap(), approve)
 }
 
 func (p *Plan) replace(id grid.NodeID, host string, step uint32, approve func(topology.Member) error) (topology.Member, error) {
@@ -414,7 +426,7 @@ func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Me
 	}
 	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*taken), Generation: generation}
 	p.Taken[p.sharers(host)] = taken + 1
-	p.Grid.Put(m)
+	p.put(m)
 	return m
 }
 

@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"slices"
+
 	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
@@ -18,7 +20,7 @@ func SignRetirement(dir string, q *apiv1.RetireGroupRequest) (*apiv1.RetireGroup
 // writeReplacements gives a new node the signatures of all replacements so far, so that its peers will believe it about them.
 func (p *Plan) writeReplacements(folder topology.Folder) (err error) {
 	signed := map[topology.Name]topology.Member{}
-	for _, m := range p.Grid.Members {
+	for _, m := range slices.Concat(p.Grid.Members, p.removals()) {
 		if m.Generation > 1 {
 			if signed[m.Node], err = p.authority.Vouch(m); err != nil {
 				return err

@@ -45,7 +45,9 @@ func members(surveyed []*apiv1.NodeRollout, listed *apiv1.DirectoryResponse) []*
 	}
 	nodes := slices.Clone(surveyed)
 	for _, r := range listed.Replicas {
-		if name := fmt.Sprintf("%s/%d", r.Group, r.Index); !named[name] {
+		if name := fmt.Sprintf("%s/%d", r.Group, r.Index); r.Address == grid.NoMachine {
+			nodes = slices.DeleteFunc(nodes, func(n *apiv1.NodeRollout) bool { return n.Node == name })
+		} else if !named[name] {
 			nodes = append(nodes, &apiv1.NodeRollout{Node: name, Address: r.Address})
 		}
 	}

@@ -101,7 +101,7 @@ func (t *Transport) dial(ctx context.Context, address string) (net.Conn, error) 
 func (l *link) connect() (err error) {
 	t := l.transport
 	member, known := t.config.Directory.Find(l.peer)
-	if !known {
+	if !known || member.Removed() {
 		return errUnknown
 	}
 	if l.connected() {

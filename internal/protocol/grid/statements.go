@@ -34,3 +34,6 @@ func SuccessionStatement(key []byte) []byte {
 
 // Successions is how many of those go with a deed. A group that has missed more waits for the registry's rows.
 const Successions = 16
+
+// NoMachine is the address of a gateway that has been removed. A removal is a replacement by nothing, so it ends a key as any other does.
+const NoMachine = ":0"

@@ -225,11 +225,13 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 			return err
 		}
 	}
-	if group != grid.Gateways && replica.Index >= grid.MaxReplicas || replica.Index >= grid.MaxGroups {
+	if group != grid.Gateways && replica.Index >= grid.MaxReplicas || replica.Index >= grid.MaxGateways {
 		return invalid("group %v has no replica %d", group, replica.Index)
 	}
 	if err := vetAddress(replica.Address); err != nil {
 		return err
+	} else if group != grid.Gateways && replica.Address == grid.NoMachine {
+		return invalid("only a gateway can be removed: a replica is replaced, or its group retired")
 	}
 	statement := grid.ReplacementStatement(grid.NodeID{Group: group, Index: uint16(replica.Index)}, replica.Generation, replica.Address)
 	unsigned := r.checkSigned(statement, replica.Signature, "replace")
@@ -257,7 +259,11 @@ func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) 
 		r.state.Replicas[i] = replica
 	}
 	r.state.DirectoryVersion++
-	r.audit(c, 0, "set-replica", "%v/%d at %s, generation %d", group, replica.Index, replica.Address, replica.Generation)
+	if replica.Address == grid.NoMachine {
+		r.audit(c, 0, "remove-gateway", "%d", replica.Index)
+	} else {
+		r.audit(c, 0, "set-replica", "%v/%d at %s, generation %d", group, replica.Index, replica.Address, replica.Generation)
+	}
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
 		config := router.Config{
-			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Sizes: s.knownSizes(),
+			Gateway: g.id.Index, Gateways: router.FixedGateways(s.setup.gateways), Groups: len(s.groups) + len(s.gone), Sizes: s.knownSizes(),
 			Repeats: s.setup.wide == nil && !s.setup.refusals, Limits: s.newLimits(),
 		}
 		if s.setup.wide != nil {
