@@ -8,7 +8,7 @@ each revocation waited for it, each rollout missed it, and a dead group's retire
 | option | |
 |---|---|
 | a list of gateways in the registry, with signed additions and removals | A second way to end a key: its own statement, file on every node, check in the handshake, and gossip |
-| a last generation that means "removed" | No new machinery, but each index is used once, and a rollout's messages have room for 64 |
+| a last generation that means "removed" | No new machinery, but each index is used once, and a gateway's port follows from its index |
 | **a generation whose address is no machine** | As little new machinery, and the next generation can use the index again |
 
 So a removal is a replacement by `grid.NoMachine`, and an addition is the replacement of a founder that never was, or of a removal. Both are signed by the authority, ordered by the registry,

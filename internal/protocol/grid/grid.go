@@ -112,7 +112,7 @@ func Minority(n int) int { return n - Majority(n) }
 // Limits that clients and gateways have to know.
 const (
 	MaxReplicas     = 9        // in one group
-	MaxGateways     = 64       // at a time
+	MaxGateways     = 1024     // at a time
 	MaxAddressBytes = 128      // of a service's address
 	MaxMethodBytes  = 128      // of a method's name
 	MaxBodyBytes    = 1 << 20  // of a call or a reply
