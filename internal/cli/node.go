@@ -33,9 +33,13 @@ override the folder's node.json. It logs JSON to standard error. On SIGTERM a le
 hands over, and the node stops cleanly. If that takes over 20 s, it ends with an error.
 SIGHUP only has a gateway read its certificate again, as it does anyway every 2 s.
 
-A replica whose disk is empty, old or damaged catches up from its group by itself.`,
+A replica whose disk is empty, old or damaged catches up from its group by itself.
+
+FOLDER may be read-only, as in a container. The node then keeps all that it writes under
+--data, which a gateway needs too. A new group's replica needs --init once.`,
 		Example: `  meridian node /etc/meridian/3-0 --init     # once, if its data lies outside its folder
-  meridian node /etc/meridian/3-0`,
+  meridian node /etc/meridian/3-0
+  meridian node /run/secrets/node --data /var/lib/meridian`,
 		Args: arguments("FOLDER"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folder := topology.Folder(args[0])
@@ -46,11 +50,14 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 			if err := override(config, &given); err != nil {
 				return err
 			}
+			if found && rehearsal == "" {
+				return node.Init(folder, config)
+			}
+			if folder, err = node.Home(folder, config); err != nil {
+				return err
+			}
 			if rehearsal != "" {
 				return rehearse(cmd, folder, config, rehearsal)
-			}
-			if found {
-				return node.Found(folder, config)
 			}
 			level := slog.LevelInfo
 			if verbose {
@@ -65,7 +72,7 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 	f.StringVar(&given.Listen, "listen", "", "HOST:PORT for peers")
 	f.StringVar(&given.Admin, "admin", "", "HOST:PORT for a replica's health, metrics and profiles")
 	f.StringVar(&given.Public, "public", "", "HOST:PORT for a gateway's clients")
-	f.StringVar(&given.Data, "data", "", "folder of a replica's log and state")
+	f.StringVar(&given.Data, "data", "", "folder of a replica's log and state, and of all that a node with a read-only FOLDER writes")
 	f.StringVar(&given.Cache, "cache", "", "folder of compiled modules")
 	f.BoolVar(&verbose, "verbose", false, "log details too")
 	f.StringVar(&rehearsal, program.RehearseFlag, "", "for a running node, which tries its next program so")

@@ -133,7 +133,7 @@ func (n *node) gatewayConfig(ctx context.Context) (gateway.Config, error) {
 		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
 		Metrics: []prometheus.Collector{transportMetrics{n.transport}, n.clockMetric()},
 	}
-	key, err := os.ReadFile(n.folder.Path(topology.TokenKeyFile))
+	key, err := os.ReadFile(n.credential(topology.TokenKeyFile))
 	if err != nil {
 		return config, err
 	}
@@ -141,7 +141,7 @@ func (n *node) gatewayConfig(ctx context.Context) (gateway.Config, error) {
 		return config, err
 	}
 	if n.config.PublicCertificate != "" {
-		config.TLS, err = followCertificate(ctx, n.folder.Path(n.config.PublicCertificate), n.folder.Path(n.config.PublicKey), n.log)
+		config.TLS, err = followCertificate(ctx, n.credential(n.config.PublicCertificate), n.credential(n.config.PublicKey), n.log)
 	}
 	return config, err
 }

@@ -41,17 +41,27 @@ type marks struct {
 	follows bool
 }
 
-func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
-	text, err := os.ReadFile(folder.Path(topology.AuthorityFile))
+// gridName tells a node's grid from any other.
+func gridName(folder topology.Folder, config *topology.Config) (string, error) {
+	path := config.Credential(folder, topology.AuthorityFile)
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return marks{}, err
+		return "", err
 	}
 	certificate, _ := pem.Decode(text)
 	if certificate == nil {
-		return marks{}, fmt.Errorf("%s is not PEM", folder.Path(topology.AuthorityFile))
+		return "", fmt.Errorf("%s is not PEM", path)
 	}
 	digest := sha256.Sum256(certificate.Bytes)
-	m := marks{home: folder, data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8])}
+	return fmt.Sprintf("grid-%x", digest[:8]), nil
+}
+
+func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
+	grid, err := gridName(folder, config)
+	if err != nil {
+		return marks{}, err
+	}
+	m := marks{home: folder, data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-%s", topology.FolderName(config.ID()), grid)}
 	order, err := program.OpenStore(folder).Mark()
 	m.follows = slices.Equal(order.To, formats.Current)
 	return m, err

@@ -194,6 +194,8 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 	return err
 }
 
+func (n *node) credential(name string) string { return n.config.Credential(n.folder, name) }
+
 func (n *node) isGateway() bool { return n.config.ID().Group == grid.Gateways }
 
 // checkDisk returns a successor if the disk needs another program. It refuses data that is not this node's before any peer
@@ -235,17 +237,17 @@ func (n *node) logOpened() {
 
 // connect puts the node on the network. It calls stop if it turns out to have a successor, or a retired group.
 func (n *node) connect(stop func(error)) error {
-	authority, authorityErr := os.ReadFile(n.folder.Path(topology.AuthorityFile))
-	key, keyErr := os.ReadFile(n.folder.Path(topology.KeyFile))
+	authority, authorityErr := os.ReadFile(n.credential(topology.AuthorityFile))
+	key, keyErr := os.ReadFile(n.credential(topology.KeyFile))
 	if err := errors.Join(authorityErr, keyErr); err != nil {
 		return err
 	}
 	credentials, err := pki.ParseCredentials(authority, key)
 	if err != nil {
-		return fmt.Errorf("the credentials in %s: %w", n.folder, err)
+		return fmt.Errorf("the credentials in %s: %w", n.credential(""), err)
 	}
 	if n.self = credentials.Self; n.self.ID() != n.config.ID() {
-		return fmt.Errorf("%s configures node %v, but holds the credentials of %v", n.folder, n.config.ID(), n.self.ID())
+		return fmt.Errorf("%s configures node %v, but holds the credentials of %v", n.credential(""), n.config.ID(), n.self.ID())
 	}
 	n.relieveStandIn()
 	if n.directory, err = openDirectory(n.folder, n.config.Grid.Members, n.self, n.log); err != nil {

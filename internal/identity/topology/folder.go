@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -83,6 +84,14 @@ type Config struct {
 	LeaderZone string `json:"leader_zone,omitempty"`
 
 	Grid Topology `json:"grid"`
+
+	// Credentials, if set, is the read-only folder that has this file and the keys. The node then runs from another.
+	Credentials Folder `json:"-"`
+}
+
+// Credential returns the path of a key or a certificate, for a node that runs from a folder.
+func (c *Config) Credential(folder Folder, name string) string {
+	return cmp.Or(c.Credentials, folder).Path(name)
 }
 
 // Tuning overrides sizes that change a replica's speed and footprint, never its answers. Zero keeps the

@@ -39,7 +39,8 @@ type hashedFile struct {
 }
 
 const (
-	storeFolder = "programs"
+	// StoreFolder is in the node's.
+	StoreFolder = "programs"
 	fileName    = "meridian" // which is also what the process is called
 	savedFile   = "rollouts"
 
@@ -54,7 +55,7 @@ func OpenStore(folder topology.Folder) *Store {
 	return &Store{folder: folder, hashed: map[string]hashedFile{}}
 }
 
-func (s *Store) path(name string) string { return filepath.Join(s.folder.Path(storeFolder), name) }
+func (s *Store) path(name string) string { return filepath.Join(s.folder.Path(StoreFolder), name) }
 
 func (s *Store) names() (names []string, err error) {
 	entries, err := os.ReadDir(s.path(""))
