@@ -35,11 +35,14 @@ import (
 	"meridian/internal/protocol/outcome"
 )
 
-// Config says how to reach a grid. Only Gateways and Token are needed.
+// Config says how to reach a grid. Only Gateways are needed, and Token or RenewToken.
 type Config struct {
 	// Gateways are URLs, such as https://grid.example.com:7100. Plain http is only for loopback.
 	Gateways []string
 	Token    string
+	// RenewToken, if set, is asked for a token when there is none, and whenever a gateway refuses the last, as it does one that has expired.
+	// Calls that are under way go on with the new one, which must have the same subject. If it fails they fail, so it should retry what may pass.
+	RenewToken func(context.Context) (string, error)
 	// CA holds, in PEM, the certificates that the gateways' are checked against. The default is the system's.
 	CA []byte
 	// Timeout is how long a call may take, resends included. The default is a minute. For a service that defers its
@@ -71,6 +74,7 @@ func setDefault[T int | time.Duration](field *T, value T) {
 // A Client is safe for use by many goroutines.
 type Client struct {
 	cfg      Config
+	token    credential
 	gateways []*url.URL
 	tls      *tls.Config
 	api      *failover
@@ -92,11 +96,13 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("no gateway was given")
 	}
-	if strings.ContainsFunc(cfg.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, errors.New("the token holds a space or another character that no token has")
+	if err := checkToken(cfg.Token); err != nil {
+		return nil, err
 	}
 	cfg.setDefaults()
 	c := &Client{cfg: cfg, tls: &tls.Config{MinVersion: tls.VersionTLS12}, epoch: time.Now()}
+	c.token.present.Store(&cfg.Token)
+	c.token.renewing = make(chan struct{}, 1)
 	for _, gateway := range cfg.Gateways {
 		u, err := parseGateway(gateway)
 		if err != nil {

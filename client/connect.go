@@ -50,7 +50,17 @@ type connection struct {
 // Close skips TLS's farewell, which could wait on a gateway that has stopped reading.
 func (c *connection) Close() error { return c.socket.Close() }
 
-func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Duration) (*connection, error) {
+func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Duration) (conn *connection, err error) {
+	if err := c.withToken(ctx, func(token string) bool {
+		conn, err = c.connectAs(ctx, token, gateway, silence)
+		return hasCode(err, outcome.Unauthenticated)
+	}); err != nil {
+		return nil, err
+	}
+	return conn, err
+}
+
+func (c *Client) connectAs(ctx context.Context, token string, gateway *url.URL, silence time.Duration) (*connection, error) {
 	socket, err := dialer.Dial(ctx, net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)), silence)
 	if err != nil {
 		return nil, err
@@ -66,7 +76,7 @@ func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Dur
 	}
 	conn.in = bufio.NewReaderSize(conn, 64<<10)
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
-	err = c.upgrade(conn, gateway)
+	err = upgrade(conn, token, gateway)
 	conn.roundTrip = time.Since(w.began)
 	if !disarm() {
 		err = ctx.Err()
@@ -78,11 +88,11 @@ func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Dur
 	return conn, nil
 }
 
-func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
+func upgrade(conn *connection, token string, gateway *url.URL) error {
 	target := *gateway
 	target.Path = pipeline.Path
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{
-		"Authorization": {"Bearer " + c.cfg.Token},
+		"Authorization": {"Bearer " + token},
 		"Connection":    {"Upgrade"},
 		"Upgrade":       {pipeline.Protocol},
 	}}
@@ -148,12 +158,37 @@ func (f *failover) Do(request *http.Request) (*http.Response, error) {
 		}
 	}
 	if request.URL.Path == apiv1connect.GridExportProcedure {
-		return watchStream(request, f.client.cfg.Timeout, f.tryGateways)
+		return watchStream(request, f.client.cfg.Timeout, f.tryTokens)
 	}
-	return f.tryGateways(request)
+	return f.tryTokens(request)
 }
 
-func (f *failover) tryGateways(request *http.Request) (response *http.Response, err error) {
+func (f *failover) tryTokens(request *http.Request) (response *http.Response, err error) {
+	var refusal *http.Response
+	defer func() {
+		if refusal != nil && refusal != response {
+			refusal.Body.Close()
+		}
+	}()
+	if err := f.client.withToken(request.Context(), func(token string) bool {
+		if refusal != nil {
+			request = request.Clone(request.Context())
+			if request.Body, err = request.GetBody(); err != nil {
+				response = nil
+				return false
+			}
+		}
+		if response, err = f.tryGateways(request, token); refusal == nil && err == nil && turnsTokenAway(response) && request.GetBody != nil {
+			refusal = response
+		}
+		return refusal != nil
+	}); err != nil {
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return response, err
+}
+
+func (f *failover) tryGateways(request *http.Request, token string) (response *http.Response, err error) {
 	gateways := f.client.gateways
 	var fallback *http.Response // if no other gateway answers
 	defer func() {
@@ -171,7 +206,7 @@ func (f *failover) tryGateways(request *http.Request) (response *http.Response, 
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), trace))
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = gateways[i].Scheme, gateways[i].Host, ""
-		attempt.Header.Set("Authorization", "Bearer "+f.client.cfg.Token)
+		attempt.Header.Set("Authorization", "Bearer "+token)
 		if len(gateways) > 1 && !again && request.GetBody != nil {
 			attempt.Header.Set(apiv1.UnreadyHeader, apiv1.PassOver)
 		}
@@ -242,6 +277,9 @@ func inDoubt(next connect.UnaryFunc) connect.UnaryFunc {
 		response, err := next(ctx, request)
 		failure, ok := errors.AsType[*connect.Error](err)
 		if _, proxied := errors.AsType[*ProxyError](err); !ok || proxied || ctx.Err() != nil || failure.Code() == connect.CodeUnavailable || failure.Code() == connect.CodeDeadlineExceeded {
+			return response, err
+		}
+		if hasCode(err, outcome.Unauthenticated) { // it could not be renewed
 			return response, err
 		}
 		if !connect.IsWireError(err) || failure.Code() == connect.CodeCanceled { // a gateway cancels what it serves as it stops

@@ -323,7 +323,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	f.noteLimit(o)
 	l.noteEra(f, o.Era)
 	c.badStamp = o.Code == outcome.BadStamp
-	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
+	c.doubted = c.doubted && (o.Code != outcome.Forbidden || l.client.cfg.RenewToken != nil) // else every attempt had this token
 	if o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
 	}

@@ -18,7 +18,7 @@ func MayUndo(request any) bool {
 	switch request.(type) {
 	case *PinRequest, *UpgradeRequest, *DeleteRequest, *OrderRequest, *MoveBackRequest,
 		*CancelRequest, *SteerRequest, *SetAutopilotRequest, *SetModuleBudgetRequest, *DrainRequest, *RetireGroupRequest,
-		*SetAudienceRequest, *SetTenantRequest:
+		*SetAudienceRequest, *SetTenantRequest, *AddUserKeyRequest, *RemoveUserKeyRequest:
 		return true
 	}
 	return false

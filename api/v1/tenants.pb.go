@@ -29,8 +29,9 @@ type Tenant struct {
 	Quotas        *Quotas                `protobuf:"bytes,2,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Origins       []string               `protobuf:"bytes,3,rep,name=origins,proto3" json:"origins,omitempty"` // of the web pages that it allows, such as https://shop.example
 	Created       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
-	Services      uint32                 `protobuf:"varint,5,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
-	Modules       uint32                 `protobuf:"varint,6,opt,name=modules,proto3" json:"modules,omitempty"`   // the different ones that those run
+	Services      uint32                 `protobuf:"varint,5,opt,name=services,proto3" json:"services,omitempty"`                // not counting deleted ones
+	Modules       uint32                 `protobuf:"varint,6,opt,name=modules,proto3" json:"modules,omitempty"`                  // the different ones that those run
+	UserKeys      []*UserKey             `protobuf:"bytes,7,rep,name=user_keys,json=userKeys,proto3" json:"user_keys,omitempty"` // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +108,202 @@ func (x *Tenant) GetModules() uint32 {
 	return 0
 }
 
+func (x *Tenant) GetUserKeys() []*UserKey {
+	if x != nil {
+		return x.UserKeys
+	}
+	return nil
+}
+
+// A UserKey is the public half of a key with which a tenant signs its users' tokens.
+type UserKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                                // the "kid" of those tokens
+	Algorithm     string                 `protobuf:"bytes,2,opt,name=algorithm,proto3" json:"algorithm,omitempty"`                  // their "alg": EdDSA, ES256 or RS256
+	PublicKey     string                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // in PEM
+	Added         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=added,proto3" json:"added,omitempty"`
+	AddedBy       string                 `protobuf:"bytes,5,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"` // a subject
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserKey) Reset() {
+	*x = UserKey{}
+	mi := &file_api_v1_tenants_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserKey) ProtoMessage() {}
+
+func (x *UserKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_tenants_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserKey.ProtoReflect.Descriptor instead.
+func (*UserKey) Descriptor() ([]byte, []int) {
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UserKey) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UserKey) GetAlgorithm() string {
+	if x != nil {
+		return x.Algorithm
+	}
+	return ""
+}
+
+func (x *UserKey) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *UserKey) GetAdded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *UserKey) GetAddedBy() string {
+	if x != nil {
+		return x.AddedBy
+	}
+	return ""
+}
+
+type AddUserKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`                        // by default the token's own
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`                                // up to 64 characters; by default a fingerprint of the key
+	PublicKey     string                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // in PEM: Ed25519, ECDSA on P-256, or RSA of 2,048 to 4,096 bits
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddUserKeyRequest) Reset() {
+	*x = AddUserKeyRequest{}
+	mi := &file_api_v1_tenants_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddUserKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddUserKeyRequest) ProtoMessage() {}
+
+func (x *AddUserKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_tenants_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddUserKeyRequest.ProtoReflect.Descriptor instead.
+func (*AddUserKeyRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AddUserKeyRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *AddUserKeyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AddUserKeyRequest) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+type RemoveUserKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"` // by default the token's own
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveUserKeyRequest) Reset() {
+	*x = RemoveUserKeyRequest{}
+	mi := &file_api_v1_tenants_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveUserKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveUserKeyRequest) ProtoMessage() {}
+
+func (x *RemoveUserKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_tenants_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveUserKeyRequest.ProtoReflect.Descriptor instead.
+func (*RemoveUserKeyRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RemoveUserKeyRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RemoveUserKeyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Quotas bound what all of a tenant's services use together. 0 is no limit. In a request, one that is left out stays as it is.
 type Quotas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -121,7 +318,7 @@ type Quotas struct {
 
 func (x *Quotas) Reset() {
 	*x = Quotas{}
-	mi := &file_api_v1_tenants_proto_msgTypes[1]
+	mi := &file_api_v1_tenants_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +330,7 @@ func (x *Quotas) String() string {
 func (*Quotas) ProtoMessage() {}
 
 func (x *Quotas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[1]
+	mi := &file_api_v1_tenants_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +343,7 @@ func (x *Quotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quotas.ProtoReflect.Descriptor instead.
 func (*Quotas) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Quotas) GetServices() uint32 {
@@ -194,7 +391,7 @@ type Origins struct {
 
 func (x *Origins) Reset() {
 	*x = Origins{}
-	mi := &file_api_v1_tenants_proto_msgTypes[2]
+	mi := &file_api_v1_tenants_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +403,7 @@ func (x *Origins) String() string {
 func (*Origins) ProtoMessage() {}
 
 func (x *Origins) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[2]
+	mi := &file_api_v1_tenants_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +416,7 @@ func (x *Origins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origins.ProtoReflect.Descriptor instead.
 func (*Origins) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Origins) GetOrigins() []string {
@@ -240,7 +437,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[3]
+	mi := &file_api_v1_tenants_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +449,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[3]
+	mi := &file_api_v1_tenants_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +462,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTenantRequest) GetName() string {
@@ -300,7 +497,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[4]
+	mi := &file_api_v1_tenants_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +509,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[4]
+	mi := &file_api_v1_tenants_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +522,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetTenantRequest) GetName() string {
@@ -358,7 +555,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[5]
+	mi := &file_api_v1_tenants_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +567,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[5]
+	mi := &file_api_v1_tenants_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +580,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteTenantRequest) GetName() string {
@@ -401,7 +598,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_api_v1_tenants_proto_msgTypes[6]
+	mi := &file_api_v1_tenants_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +610,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[6]
+	mi := &file_api_v1_tenants_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +623,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{9}
 }
 
 type ListTenantsRequest struct {
@@ -438,7 +635,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[7]
+	mi := &file_api_v1_tenants_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +647,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[7]
+	mi := &file_api_v1_tenants_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +660,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTenantsRequest) GetName() string {
@@ -482,7 +679,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_api_v1_tenants_proto_msgTypes[8]
+	mi := &file_api_v1_tenants_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +691,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[8]
+	mi := &file_api_v1_tenants_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +704,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -528,7 +725,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_api_v1_tenants_proto_msgTypes[9]
+	mi := &file_api_v1_tenants_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +737,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[9]
+	mi := &file_api_v1_tenants_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +750,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Audience) GetAll() bool {
@@ -580,7 +777,7 @@ type SetAudienceRequest struct {
 
 func (x *SetAudienceRequest) Reset() {
 	*x = SetAudienceRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[10]
+	mi := &file_api_v1_tenants_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +789,7 @@ func (x *SetAudienceRequest) String() string {
 func (*SetAudienceRequest) ProtoMessage() {}
 
 func (x *SetAudienceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[10]
+	mi := &file_api_v1_tenants_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +802,7 @@ func (x *SetAudienceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAudienceRequest.ProtoReflect.Descriptor instead.
 func (*SetAudienceRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetAudienceRequest) GetAddress() string {
@@ -631,7 +828,7 @@ type SetAudienceResponse struct {
 
 func (x *SetAudienceResponse) Reset() {
 	*x = SetAudienceResponse{}
-	mi := &file_api_v1_tenants_proto_msgTypes[11]
+	mi := &file_api_v1_tenants_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +840,7 @@ func (x *SetAudienceResponse) String() string {
 func (*SetAudienceResponse) ProtoMessage() {}
 
 func (x *SetAudienceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[11]
+	mi := &file_api_v1_tenants_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +853,7 @@ func (x *SetAudienceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAudienceResponse.ProtoReflect.Descriptor instead.
 func (*SetAudienceResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAudienceResponse) GetVersion() uint64 {
@@ -676,7 +873,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_v1_tenants_proto_msgTypes[12]
+	mi := &file_api_v1_tenants_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +885,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[12]
+	mi := &file_api_v1_tenants_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +898,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UsageRequest) GetTenant() string {
@@ -728,7 +925,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_v1_tenants_proto_msgTypes[13]
+	mi := &file_api_v1_tenants_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +937,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[13]
+	mi := &file_api_v1_tenants_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +950,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageResponse) GetTenants() []*TenantUsage {
@@ -785,7 +982,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_v1_tenants_proto_msgTypes[14]
+	mi := &file_api_v1_tenants_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +994,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[14]
+	mi := &file_api_v1_tenants_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1007,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TenantUsage) GetTenant() *Tenant {
@@ -868,7 +1065,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_api_v1_tenants_proto_msgTypes[15]
+	mi := &file_api_v1_tenants_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1077,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_tenants_proto_msgTypes[15]
+	mi := &file_api_v1_tenants_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1090,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_api_v1_tenants_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_tenants_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -935,14 +1132,30 @@ var File_api_v1_tenants_proto protoreflect.FileDescriptor
 
 const file_api_v1_tenants_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/tenants.proto\x12\vmeridian.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x01\n" +
+	"\x14api/v1/tenants.proto\x12\vmeridian.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x02\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06quotas\x18\x02 \x01(\v2\x13.meridian.v1.QuotasR\x06quotas\x12\x18\n" +
 	"\aorigins\x18\x03 \x03(\tR\aorigins\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x1a\n" +
 	"\bservices\x18\x05 \x01(\rR\bservices\x12\x18\n" +
-	"\amodules\x18\x06 \x01(\rR\amodules\"\xd4\x01\n" +
+	"\amodules\x18\x06 \x01(\rR\amodules\x121\n" +
+	"\tuser_keys\x18\a \x03(\v2\x14.meridian.v1.UserKeyR\buserKeys\"\xa3\x01\n" +
+	"\aUserKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
+	"\talgorithm\x18\x02 \x01(\tR\talgorithm\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\tR\tpublicKey\x120\n" +
+	"\x05added\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05added\x12\x19\n" +
+	"\badded_by\x18\x05 \x01(\tR\aaddedBy\"Z\n" +
+	"\x11AddUserKeyRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\tR\tpublicKey\">\n" +
+	"\x14RemoveUserKeyRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd4\x01\n" +
 	"\x06Quotas\x12\x1f\n" +
 	"\bservices\x18\x01 \x01(\rH\x00R\bservices\x88\x01\x01\x12\x19\n" +
 	"\x05bytes\x18\x02 \x01(\x03H\x01R\x05bytes\x88\x01\x01\x12\x1d\n" +
@@ -1016,43 +1229,48 @@ func file_api_v1_tenants_proto_rawDescGZIP() []byte {
 	return file_api_v1_tenants_proto_rawDescData
 }
 
-var file_api_v1_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_v1_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_v1_tenants_proto_goTypes = []any{
 	(*Tenant)(nil),                // 0: meridian.v1.Tenant
-	(*Quotas)(nil),                // 1: meridian.v1.Quotas
-	(*Origins)(nil),               // 2: meridian.v1.Origins
-	(*CreateTenantRequest)(nil),   // 3: meridian.v1.CreateTenantRequest
-	(*SetTenantRequest)(nil),      // 4: meridian.v1.SetTenantRequest
-	(*DeleteTenantRequest)(nil),   // 5: meridian.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),  // 6: meridian.v1.DeleteTenantResponse
-	(*ListTenantsRequest)(nil),    // 7: meridian.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),   // 8: meridian.v1.ListTenantsResponse
-	(*Audience)(nil),              // 9: meridian.v1.Audience
-	(*SetAudienceRequest)(nil),    // 10: meridian.v1.SetAudienceRequest
-	(*SetAudienceResponse)(nil),   // 11: meridian.v1.SetAudienceResponse
-	(*UsageRequest)(nil),          // 12: meridian.v1.UsageRequest
-	(*UsageResponse)(nil),         // 13: meridian.v1.UsageResponse
-	(*TenantUsage)(nil),           // 14: meridian.v1.TenantUsage
-	(*ServiceUsage)(nil),          // 15: meridian.v1.ServiceUsage
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*UserKey)(nil),               // 1: meridian.v1.UserKey
+	(*AddUserKeyRequest)(nil),     // 2: meridian.v1.AddUserKeyRequest
+	(*RemoveUserKeyRequest)(nil),  // 3: meridian.v1.RemoveUserKeyRequest
+	(*Quotas)(nil),                // 4: meridian.v1.Quotas
+	(*Origins)(nil),               // 5: meridian.v1.Origins
+	(*CreateTenantRequest)(nil),   // 6: meridian.v1.CreateTenantRequest
+	(*SetTenantRequest)(nil),      // 7: meridian.v1.SetTenantRequest
+	(*DeleteTenantRequest)(nil),   // 8: meridian.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),  // 9: meridian.v1.DeleteTenantResponse
+	(*ListTenantsRequest)(nil),    // 10: meridian.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),   // 11: meridian.v1.ListTenantsResponse
+	(*Audience)(nil),              // 12: meridian.v1.Audience
+	(*SetAudienceRequest)(nil),    // 13: meridian.v1.SetAudienceRequest
+	(*SetAudienceResponse)(nil),   // 14: meridian.v1.SetAudienceResponse
+	(*UsageRequest)(nil),          // 15: meridian.v1.UsageRequest
+	(*UsageResponse)(nil),         // 16: meridian.v1.UsageResponse
+	(*TenantUsage)(nil),           // 17: meridian.v1.TenantUsage
+	(*ServiceUsage)(nil),          // 18: meridian.v1.ServiceUsage
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_api_v1_tenants_proto_depIdxs = []int32{
-	1,  // 0: meridian.v1.Tenant.quotas:type_name -> meridian.v1.Quotas
-	16, // 1: meridian.v1.Tenant.created:type_name -> google.protobuf.Timestamp
-	1,  // 2: meridian.v1.CreateTenantRequest.quotas:type_name -> meridian.v1.Quotas
-	2,  // 3: meridian.v1.CreateTenantRequest.origins:type_name -> meridian.v1.Origins
-	1,  // 4: meridian.v1.SetTenantRequest.quotas:type_name -> meridian.v1.Quotas
-	2,  // 5: meridian.v1.SetTenantRequest.origins:type_name -> meridian.v1.Origins
-	0,  // 6: meridian.v1.ListTenantsResponse.tenants:type_name -> meridian.v1.Tenant
-	9,  // 7: meridian.v1.SetAudienceRequest.audience:type_name -> meridian.v1.Audience
-	14, // 8: meridian.v1.UsageResponse.tenants:type_name -> meridian.v1.TenantUsage
-	0,  // 9: meridian.v1.TenantUsage.tenant:type_name -> meridian.v1.Tenant
-	15, // 10: meridian.v1.TenantUsage.services:type_name -> meridian.v1.ServiceUsage
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: meridian.v1.Tenant.quotas:type_name -> meridian.v1.Quotas
+	19, // 1: meridian.v1.Tenant.created:type_name -> google.protobuf.Timestamp
+	1,  // 2: meridian.v1.Tenant.user_keys:type_name -> meridian.v1.UserKey
+	19, // 3: meridian.v1.UserKey.added:type_name -> google.protobuf.Timestamp
+	4,  // 4: meridian.v1.CreateTenantRequest.quotas:type_name -> meridian.v1.Quotas
+	5,  // 5: meridian.v1.CreateTenantRequest.origins:type_name -> meridian.v1.Origins
+	4,  // 6: meridian.v1.SetTenantRequest.quotas:type_name -> meridian.v1.Quotas
+	5,  // 7: meridian.v1.SetTenantRequest.origins:type_name -> meridian.v1.Origins
+	0,  // 8: meridian.v1.ListTenantsResponse.tenants:type_name -> meridian.v1.Tenant
+	12, // 9: meridian.v1.SetAudienceRequest.audience:type_name -> meridian.v1.Audience
+	17, // 10: meridian.v1.UsageResponse.tenants:type_name -> meridian.v1.TenantUsage
+	0,  // 11: meridian.v1.TenantUsage.tenant:type_name -> meridian.v1.Tenant
+	18, // 12: meridian.v1.TenantUsage.services:type_name -> meridian.v1.ServiceUsage
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_tenants_proto_init() }
@@ -1060,14 +1278,14 @@ func file_api_v1_tenants_proto_init() {
 	if File_api_v1_tenants_proto != nil {
 		return
 	}
-	file_api_v1_tenants_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_v1_tenants_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_tenants_proto_rawDesc), len(file_api_v1_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

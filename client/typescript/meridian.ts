@@ -3,7 +3,8 @@
 export interface Options {
   /** The gateways' URLs. A call that gets no answer is sent again through the next. */
   gateways: string[];
-  token: string;
+  /** A function is asked at first, and whenever a gateway refuses its last token, as it does one that has expired. Each must have the same subject. */
+  token: string | (() => string | Promise<string>);
   /** How long a call is tried, once the calls before it have ended. The default is 30 s. */
   timeoutMs?: number;
 }
@@ -50,9 +51,13 @@ interface Attempt {
 /** A Wait is the time in which some attempts are made. */
 interface Wait {
   end: number;
+  tokens: Set<Token>; // that were asked for in it, and have yet to be accepted
   answered: Set<number>; // the gateways that have
   unwilling: Set<number>; // those that refuse the token, or have been silent since one did
 }
+
+/** A Token is one answer of Options.token. */
+type Token = Promise<string>;
 
 /** A Flow is this client's calls to one service. */
 class Flow {
@@ -105,6 +110,7 @@ export class Client {
   private readonly spareSessions = new Map<string, { session: string; start: number }[]>(); // by partition
   private readonly gateways: string[];
   private readonly probes: (Promise<unknown> | undefined)[] = []; // by gateway
+  private token?: Token;
   private gateway = 0;
   private openBytes = 0; // in the bodies of its open attempts, which share a link
   private gridTimeAtZero?: number; // of performance.now(), if this machine's clock has been found wrong
@@ -112,7 +118,7 @@ export class Client {
   constructor(private readonly options: Options) {
     this.gateways = options.gateways.map((url) => new URL(url).href.replace(/\/$/, ""));
     if (this.gateways.length === 0 || this.gateways.some((url) => !/^https?:/.test(url))) throw new TypeError("Give each gateway as https://HOST:PORT.");
-    if (!/^[!-~]+$/.test(options.token.trim())) throw new TypeError("That is not a token.");
+    if (typeof options.token !== "function") checkToken(options.token);
   }
 
   /** Calls a method, and returns its reply. It throws a CallError. */
@@ -340,7 +346,32 @@ export class Client {
     return (this.probes[gateway] ??= ask());
   }
 
-  private async post(flow: Flow, request: Attempt, attempt: number, { end, answered, unwilling }: Wait): Promise<Answer> {
+  /** Returns the present token. All calls share it, so they cause one renewal between them. */
+  private tokenFor({ tokens }: Wait): Token {
+    const { token } = this.options;
+    if (!this.token) tokens.add((this.token = (async () => checkToken(typeof token === "function" ? await token() : token))()));
+    return this.token;
+  }
+
+  /** Gives up a token that has been refused, unless it is fresh. It reports whether there may be a better one. */
+  private renews(token: Token, { tokens }: Wait): boolean {
+    if (typeof this.options.token !== "function" || tokens.has(token)) return false;
+    if (this.token === token) this.token = undefined;
+    return true;
+  }
+
+  private async post(flow: Flow, request: Attempt, attempt: number, wait: Wait): Promise<Answer> {
+    const { end, answered, unwilling } = wait, token = this.tokenFor(wait), patience = new Watch(longestAttemptMs, end);
+    let secret: string;
+    try {
+      secret = await Promise.race([token, patience.late]);
+    } catch (error) {
+      if (this.token === token) this.token = undefined;
+      const detail = `There is no token: ${patience.signal.aborted ? "its function has not answered in time" : error}`;
+      return { problem: { kind: "refusal", code: "unauthenticated", detail, retryable: false } };
+    } finally {
+      patience.stop();
+    }
     // Any gateway may fall silent, and must leave time to go back to one that is not. It leaves more if it has yet to answer, and another has.
     const gateway = this.gateway, left = end - performance.now();
     const share = answered.size > 0 && !answered.has(gateway) ? left / 4 : Math.max(left / 2, Math.min(left, firstAttemptMs));
@@ -356,7 +387,7 @@ export class Client {
         redirect: "manual",
         signal: watch.signal,
         headers: {
-          Authorization: `Bearer ${this.options.token.trim()}`,
+          Authorization: `Bearer ${secret}`,
           ...(request.identity && { "Meridian-Call": request.identity }),
           "Meridian-Received": `${request.received}`,
           "Meridian-Timeout": `${timeout}`,
@@ -368,6 +399,7 @@ export class Client {
       answer = await Promise.race([read(response, watch, request.identity === eraQuestion), watch.late]); // Node's fetch can lose its signal once it has returned
       answered.add(gateway);
       unwilling.delete(gateway);
+      if (!("problem" in answer) || answer.problem.code !== "unauthenticated") wait.tokens.delete(token);
     } catch (error) {
       if (unwilling.size > 0) unwilling.add(gateway);
       flow.eraAge = () => Infinity; // the grid may come back from a backup, with other eras
@@ -380,7 +412,7 @@ export class Client {
     if ("reply" in answer) return answer;
     const { kind, code, retryable } = answer.problem;
     // A gateway whose clock is ahead takes a good token for one that has expired.
-    if (code === "unauthenticated") answer.problem.retryable = unwilling.add(gateway).size < this.gateways.length;
+    if (code === "unauthenticated") answer.problem.retryable = this.renews(token, wait) || unwilling.add(gateway).size < this.gateways.length;
     // A call that left its place would wait twice, and look like a flood to the next gateway. But that one may be faster, and must get its turn.
     const stays = answer.held && timeout < longestAttemptMs && end - performance.now() > 4 * timeout;
     if ((kind === "outcome_unknown" && retryable && !stays) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
@@ -427,13 +459,18 @@ class Watch {
   }
 }
 
+function checkToken(token: string): string {
+  if (typeof token !== "string" || !/^[!-~]+$/.test(token.trim())) throw new TypeError("That is not a token.");
+  return token.trim();
+}
+
 function pathOf(names: string[]): string {
   if (names.some((name) => /^\.{0,2}$|\p{Surrogate}/u.test(name))) throw new CallError("refusal", "malformed", "A URL can't hold this address or method.");
   return names.map(encodeURIComponent).join("/");
 }
 
 const decode = (reply: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(reply);
-const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, answered: new Set(), unwilling: new Set() });
+const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, tokens: new Set(), answered: new Set(), unwilling: new Set() });
 const stampOf = (identity: string) => +identity.split("/")[2];
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
 const isLarge = (answer: Answer) => ("reply" in answer ? answer.reply.length : answer.problem.detail?.length ?? 0) >= owedBytes;

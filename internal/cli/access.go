@@ -34,7 +34,7 @@ manages the tenant's tokens, and can make none that is wider than itself.`,
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenEndAllCommand())
+	cmd.AddCommand(tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenEndAllCommand(), tokenSignCommand())
 	return cmd
 }
 

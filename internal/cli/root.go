@@ -46,7 +46,7 @@ func sections() []section {
 		}},
 		{"Look after a grid:", []*cobra.Command{
 			rolloutCommand(), restartCommand(), canStopCommand(), replaceCommand(), addGroupCommand(), addGatewayCommand(), removeGatewayCommand(),
-			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), egressCommand(), secretCommand(), tokenCommand(), auditCommand(),
+			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), egressCommand(), secretCommand(), tokenCommand(), userKeyCommand(), auditCommand(),
 		}},
 		{"Back up:", []*cobra.Command{
 			backupCommand(), restoreCommand(), reviveCommand(), trustClocksCommand(),

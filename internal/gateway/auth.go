@@ -52,19 +52,33 @@ func roomFor(bytes int) int64 { return int64(bytes/roomUnit + 1) }
 // A bearer is a token that has been checked, and what is being done with it.
 type bearer struct {
 	token.Claims
-	valid  context.Context // ends, with the reason as its cause, when the token expires or is revoked
+	valid  context.Context // ends, with the reason as its cause, when the token expires or is revoked. A user's is its key's: use bind or ended
 	end    context.CancelCauseFunc
 	rate   *rate.Limiter // nil if there is no limit
 	upkeep *rate.Limiter // likewise: see rateFor
 	caller grid.Caller
 	*account
+	*denials
 
 	sessionSubject uint32 // see grid.SessionID
 
-	tooManyCalls, tooManyQueries, tooManyBytes, overRate *denial // made once, since they may come in floods
-
-	calls    atomic.Int64
+	calls    *atomic.Int64
 	lastSeen atomic.Int64 // in seconds since 1970
+
+	// Only a user's token has these.
+	user   *user
+	secret string
+	clock  func() time.Time
+}
+
+// denials are made once, since they may come in floods.
+type denials struct{ tooManyCalls, tooManyQueries, tooManyBytes, overRate *denial }
+
+// holdings are the parts of an account that are shared out among a tenant's users.
+type holdings struct {
+	room, open atomic.Int64
+	unsent     atomic.Int64 // bytes of outcomes and responses
+	busy       atomic.Int64 // connections of HTTP/2 that have requests open
 }
 
 // An account is what a token holds of the gateway's memory and connections. All tokens of a tenant share one, since it can make more of them.
@@ -75,29 +89,35 @@ type account struct {
 
 	waiting lobby         // its connections on which no request is let in
 	coming  atomic.Int64  // what those with a call of HTTP/1 open will weigh there
-	busy    atomic.Int64  // its connections of HTTP/2 that have requests open
 	turn    chan struct{} // has room for one: see maxCredit
 
-	room, open  atomic.Int64
-	unsent      atomic.Int64 // bytes of outcomes and responses
-	unsentSmall atomic.Int64 // those of them that are pipelines' small outcomes
+	holdings
+	unsentSmall atomic.Int64 // those of its unsent bytes that are pipelines' small outcomes
 }
 
 // bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.
 type bearers struct {
-	key   token.Key
-	keyID string
+	key     token.Key
+	keyID   string
+	clock   func() time.Time
+	users   userCache
+	hasKeys atomic.Bool // it has put a list's keys to use
 
-	mu       sync.RWMutex
-	known    map[string]*bearer
-	accounts map[string]*account // by tenant
-	revoked  revocations
+	mu          sync.RWMutex
+	known       map[string]*bearer
+	accounts    map[string]*account // by tenant
+	revoked     revocations
+	keys        map[keyName]*signingKey // see followKeys
+	keysVersion uint64
 }
 
 // newBearers returns usable bearers even with an error, which says why they have no list of revoked tokens.
-func newBearers(key token.Key, dir string) (*bearers, error) {
-	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}, accounts: map[string]*account{}}
-	return b, b.revoked.load(dir)
+func newBearers(key token.Key, dir string, clock func() time.Time) (*bearers, error) {
+	b := &bearers{key: key, keyID: key.ID(), clock: clock, known: map[string]*bearer{}, accounts: map[string]*account{}}
+	b.users = userCache{limit: userCacheBytes, known: map[string]*bearer{}, tenants: map[string]*tenantsUsers{}}
+	err := b.revoked.load(dir)
+	b.followKeys()
+	return b, err
 }
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
@@ -119,7 +139,9 @@ func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	bs.mu.RUnlock()
 	switch {
 	case b == nil:
-		return bs.admit(secret, now)
+		if b = bs.users.find(secret, now); b == nil {
+			return bs.admit(secret, now)
+		}
 	case !now.Before(b.Expires):
 		return nil, token.ErrExpired
 	}
@@ -128,7 +150,9 @@ func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 
 func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	claims, err := bs.key.Verify(secret, now)
-	if err != nil {
+	if err == token.ErrInvalid {
+		return bs.checkUser(strings.Clone(secret), now)
+	} else if err != nil {
 		return nil, err
 	}
 	bs.mu.Lock()
@@ -142,7 +166,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	b := bs.known[secret]
 	if b == nil {
-		b = &bearer{Claims: claims, caller: claims.Caller(), account: bs.accountOf(claims.Tenant)}
+		b = &bearer{Claims: claims, caller: claims.Caller(), account: bs.accountOf(claims.Tenant), denials: new(denials), calls: new(atomic.Int64)}
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -216,24 +240,26 @@ func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *d
 	paid := err == nil && visitorOf(r).recognise(b, r.ProtoMajor > 1)
 	var d *denial
 	switch {
-	case errors.Is(err, errNoList):
+	case errors.Is(err, errNoList), errors.Is(err, errNoKeys):
 		d = &denial{outcome.Unavailable, err.Error()}
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
+	case b.IsUser() && rule.For(&b.Claims) != token.Call:
+		d = &denial{outcome.Forbidden, "a user's token may only use its tenant's services"}
 	case !b.Role.Allows(rule.For(&b.Claims)):
 		d = forbidden(b, rule.For(&b.Claims))
 	case !headersFit(r):
 		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
-		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
+		d = &denial{outcome.RateLimited, b.limitReached(b.busyLimit())}
 	case r.URL.Path != pipeline.Path && !b.allows(r): // a pipeline that is slowed leaves none of the rate to open another
 		d = b.overRate
-		if b.open.Add(int64(w)) <= maxOpen && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
+		if b.hold(w) && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
 			accountForBody(r)
 			skipBody(r)
 		}
 		b.leave(w)
-	case b.open.Add(int64(w)) > maxOpen:
+	case !b.hold(w):
 		b.leave(w)
 		d = &denial{outcome.RateLimited, b.limitReached("has too many requests and pipelines open")}
 	default:
@@ -246,7 +272,32 @@ func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *d
 	return nil, d
 }
 
-func (b *bearer) leave(w weight) { b.open.Add(-int64(w)) }
+// hold adds to what a token has open, and reports whether it may have that much. Either way the caller must leave.
+func (b *bearer) hold(w weight) bool {
+	open := b.open.Add(int64(w))
+	if b.user != nil {
+		return userMayHold(b.user.held.open.Add(int64(w)), open, maxOpen)
+	}
+	return open <= maxOpen
+}
+
+func (b *bearer) leave(w weight) { b.hold(-w) }
+
+// addBusy is hold for connections of HTTP/2. A user's first is as welcome as any token's.
+func (b *bearer) addBusy(connections int64) bool {
+	busy := b.busy.Add(connections)
+	if b.user != nil && !userMayHold(b.user.held.busy.Add(connections)-1, busy, maxBusyConnections) {
+		return false
+	}
+	return busy <= maxBusyConnections
+}
+
+func (b *bearer) busyLimit() string {
+	if b.user != nil {
+		return fmt.Sprintf("has its part of the %d connections of HTTP/2 that its tenant may keep busy", maxBusyConnections)
+	}
+	return fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections)
+}
 
 func forbidden(b *bearer, needed token.Role) *denial {
 	return &denial{outcome.Forbidden, fmt.Sprintf("this needs the role %s, and the token has %s", needed, b.Role)}
@@ -282,16 +333,32 @@ func (g *Gateway) guardPlain(needed token.Role, serve http.HandlerFunc) http.Han
 func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	stop := context.AfterFunc(b.valid, func() { cancel(context.Cause(b.valid)) })
+	var expiry *time.Timer
+	if b.user != nil { // no sweep ends it
+		expiry = time.AfterFunc(b.Expires.Sub(b.clock()), func() { cancel(token.ErrExpired) })
+	}
 	return ctx, func() {
-		stop()
+		if stop(); expiry != nil {
+			expiry.Stop()
+		}
 		cancel(nil)
 	}
+}
+
+// ended returns why a token that was let in is no longer valid, or nil.
+func (b *bearer) ended() error {
+	if b.valid.Err() != nil {
+		return context.Cause(b.valid)
+	} else if b.user != nil && !b.clock().Before(b.Expires) {
+		return token.ErrExpired
+	}
+	return nil
 }
 
 // mayCall keeps the platform's own methods, which write a service's state directly, for operators. A service's
 // creator reaches them through Import, which asks the registry whose it is.
 func (b *bearer) mayCall(address, method []byte) *denial {
-	if err := b.CheckService(address); err != nil {
+	if err := b.CheckMethod(address, method); err != nil {
 		return &denial{outcome.Forbidden, err.Error()}
 	}
 	if method[0] == '$' && !b.Role.Allows(token.Operate) {
@@ -307,11 +374,11 @@ func (b *bearer) limitReached(what string) string {
 
 // reserve takes room for one call, which release gives back. It is always the token that holds most that is refused.
 func (g *Gateway) reserve(b *bearer, room int64) (d *denial) {
-	calls, held, used := b.calls.Add(1), b.room.Add(room)-room, g.room.Add(room)-room
+	calls, fits := b.calls.Add(1), g.addRoom(b, room, room)
 	switch {
 	case calls > int64(b.InFlight):
 		d = b.tooManyCalls
-	case !roomAdmits(held, used, room):
+	case !fits:
 		d = b.tooManyBytes
 	default:
 		return nil
@@ -328,12 +395,16 @@ func (g *Gateway) reserveAlone(b *bearer, room int64) *denial {
 	return g.reserve(b, room)
 }
 
-func roomAdmits(held, used, room int64) bool {
-	return admission.Pool{Size: gatewayRoom, Reserve: tokenReserve, Used: int(used)}.Admits(int(held), int(room))
+// addRoom charges more room for one call or request, which then has so much in all. It reports whether the token may have that.
+func (g *Gateway) addRoom(b *bearer, more, all int64) bool {
+	held, pool := b.room.Add(more)-all, admission.Pool{Size: gatewayRoom, Reserve: tokenReserve, Used: int(g.room.Add(more) - all)}
+	if b.user != nil && !userMayHold(b.user.held.room.Add(more)-all, held, max(int64(pool.Share()), tokenReserve)) {
+		return false
+	}
+	return pool.Admits(int(held), int(all))
 }
 
 func (g *Gateway) release(b *bearer, room int64) {
 	b.calls.Add(-1)
-	b.room.Add(-room)
-	g.room.Add(-room)
+	g.addRoom(b, -room, 0)
 }

@@ -48,13 +48,30 @@ func (e *ending) problem() outcome.Problem {
 // check finds what would keep a call from being sent. A call that has no session yet will be lent one.
 func check(b *bearer, c *pipeline.Call, identified bool) *denial {
 	if c.AsksForEra() {
-		return check(b, &pipeline.Call{Address: c.Address, Method: []byte("era")}, false)
+		return checkUpkeep(b, &pipeline.Call{Address: c.Address, Method: []byte("era")}, false)
 	}
 	if identified && c.IsAck() { // its address, session and number are checked as a call's are
 		as := *c
 		as.Method, as.Received = []byte("ack"), 0
-		return check(b, &as, true)
+		return checkUpkeep(b, &as, true)
 	}
+	if d := checkForm(c, identified); d != nil {
+		return d
+	}
+	return b.mayCall(c.Address, c.Method)
+}
+
+// checkUpkeep is for what runs no method, and so needs only leave to call the address.
+func checkUpkeep(b *bearer, c *pipeline.Call, identified bool) *denial {
+	if d := checkForm(c, identified); d != nil {
+		return d
+	} else if err := b.CheckService(c.Address); err != nil {
+		return &denial{outcome.Forbidden, err.Error()}
+	}
+	return nil
+}
+
+func checkForm(c *pipeline.Call, identified bool) *denial {
 	code, detail := pipeline.CheckTarget(c.Address, c.Method, len(c.Body))
 	if detail == "" && identified {
 		code, detail = c.CheckIdentity()
@@ -62,7 +79,7 @@ func check(b *bearer, c *pipeline.Call, identified bool) *denial {
 	if detail != "" {
 		return &denial{code, detail}
 	}
-	return b.mayCall(c.Address, c.Method)
+	return nil
 }
 
 func (b *bearer) routed(c *pipeline.Call, session grid.SessionID) router.Call {
@@ -91,7 +108,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	var to borrower
 	if lent {
-		to = borrower{b.Tenant, b.Subject, b.Instance(), g.cfg.Router.PartitionOf(address)}
+		to = borrower{b.Tenant, b.Subject, b.Instance(), g.cfg.Router.PartitionOf(address), b.IsUser()}
 		if session = g.sessions.take(to, &b.Claims, began); grid.InstanceKey(address) != "" {
 			session = session.nextLease(&b.Claims)
 		}
@@ -243,8 +260,8 @@ func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, b *bearer, c 
 		skipBody(r)
 		return 0, d
 	}
-	if c.Body, d = readBody(w, r); d == nil && b.valid.Err() != nil {
-		d = &denial{outcome.Unauthenticated, context.Cause(b.valid).Error()} // it has ended while the body came
+	if c.Body, d = readBody(w, r); d == nil && b.ended() != nil {
+		d = &denial{outcome.Unauthenticated, b.ended().Error()} // it has ended while the body came
 	}
 	if d != nil {
 		g.release(b, room)

@@ -21,14 +21,18 @@ import (
 
 // forwardWhileOpen makes a call that has no identity, and has its gateway forward to another while the call is open.
 func forwardWhileOpen(t *testing.T, g *testGrid, meanwhile func(), headers ...string) (response *http.Response, body string) {
-	old, successor := g.open(0, Config{}), g.open(1, Config{})
+	return forwardAs(t, g, g.open, g.token(token.Claims{Role: token.Call}), "s", meanwhile, headers...)
+}
+
+func forwardAs(t *testing.T, g *testGrid, open func(uint16, Config) *testGateway, secret, service string, meanwhile func(), headers ...string) (response *http.Response, body string) {
+	old, successor := open(0, Config{}), open(1, Config{})
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	g.change(func() { g.deaf = old.cfg.Router })
 	running.Go(func() {
 		defer cancel()
-		response, body = old.do("POST", "/v1/call/s/add", g.token(token.Claims{Role: token.Call}), "", headers...)
+		response, body = old.do("POST", callPath+service+"/add", secret, "", headers...)
 	})
 	eventually(t, "the call has run", func() (ran bool) {
 		g.change(func() { ran = len(g.services) > 0 && g.services[0].runs > 0 })

@@ -126,7 +126,7 @@ func New(cfg Config) (*Gateway, error) {
 		Upgrader: cfg.Upgrader,
 	})
 	var err error
-	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
+	if g.bearers, err = newBearers(cfg.Key, cfg.Dir, cfg.Router.Now); err != nil {
 		cfg.Log.Warn("can't read the list of revoked tokens, and lets nobody in until the registry has given it again", "error", err)
 	}
 	g.revoked.hasten, g.revoked.patience = make(chan struct{}, 1), spreadTimeout
@@ -282,9 +282,11 @@ func (g *Gateway) keepHouse() {
 		if poll := g.revoked.polls.Add(1); g.pollRevocations(hastened) && hastened {
 			confirmed = poll
 		}
+		g.bearers.followKeys()
 		g.saveRevocations(time.After(saveTimeout))
 		g.revoked.publish(&g.bearers.revoked, confirmed)
 		g.bearers.sweep(g.cfg.Router.Now())
+		g.bearers.users.sweep(g.cfg.Router.Now())
 		g.sessions.sweep(time.Now())
 		g.acks.send(g.cfg.Router, time.Now().Add(-ackDelay))
 		select {

@@ -38,6 +38,7 @@ type testGrid struct {
 	services  []*testService
 	byAddress map[string]*testService
 	revoked   []string
+	userKeys  keyList
 	named     int             // addresses and services, in all questions
 	tenants   []*apiv1.Tenant // each version of the only one
 	noAnswers bool            // from the registry
@@ -148,7 +149,7 @@ func (g *testGrid) report(body []byte) *control.Report {
 		report.Eras = &control.Eras{Eras: slices.Repeat([]uint64{testEra}, len(asked))}
 	}
 	if query.GetRevocations() {
-		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked, TenantsVersion: uint64(len(g.tenants))}, nil))
+		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked, TenantsVersion: uint64(len(g.tenants)), UserKeys: g.userKeys.message(query.UserKeysKnown)}, nil))
 		if g.behind && !q.Confirmed {
 			report.Registry = control.Append(nil, request.NewResponse(new(request.Revocations), nil))
 		}

@@ -62,6 +62,11 @@ func newMetrics(g *Gateway) (*metrics, error) {
 		func() float64 { return float64(g.room.Load() * roomUnit) })
 	add.NewGaugeFunc(gauge("calls_held", "Calls that wait at this gateway."), g.heldCalls)
 
+	users := &g.bearers.users
+	add.NewGaugeFunc(gauge("user_tokens", "Tokens of tenants' users that are cached."), func() float64 { tokens, _ := users.size(); return float64(tokens) })
+	add.NewGaugeFunc(gauge("user_token_bytes", "The memory that they take."), func() float64 { _, bytes := users.size(); return float64(bytes) })
+	add.NewCounterFunc(counter("user_token_checks_total", "Signatures of users' tokens that were checked."), func() float64 { return float64(users.checks.Load()) })
+
 	stats := g.cfg.Router.Stats
 	add.NewCounterFunc(counter("attempts_total", "Calls sent to groups, resends included."), func() float64 { return float64(stats().Attempts) })
 	add.NewCounterFunc(counter("resends_total", "Attempts that were not a call's first."), func() float64 { return float64(stats().Resends) })

@@ -90,8 +90,7 @@ func (a *apiRequest) charge(size, values int64) bool {
 	room := roomFor(int(requestCopies*size + valueBytes*values))
 	more := room - a.room
 	a.room = room
-	held, used := a.bearer.room.Add(more)-room, a.gateway.room.Add(more)-room
-	return more <= 0 || roomAdmits(held, used, room)
+	return a.gateway.addRoom(a.bearer, more, room) || more <= 0
 }
 
 // hold keeps the charge until letGo.
@@ -102,8 +101,7 @@ func (a *apiRequest) hold() (letGo func()) {
 
 func (a *apiRequest) letGo() {
 	if a.holders.Add(-1) == 0 {
-		a.bearer.room.Add(-a.room)
-		a.gateway.room.Add(-a.room)
+		a.gateway.addRoom(a.bearer, -a.room, 0)
 		a.bearer.leave(apiWeight)
 	}
 }

@@ -87,7 +87,10 @@ func (g *Gateway) uplinkOf(b *bearer) *uplink {
 	go func() {
 		defer close(u.broken)
 		defer g.forwarder.uplinks.Delete(b)
-		secret, err := g.cfg.Key.Sign(b.Claims)
+		secret, err := b.secret, error(nil)
+		if !b.IsUser() {
+			secret, err = g.cfg.Key.Sign(b.Claims)
+		}
 		if err != nil {
 			return
 		}

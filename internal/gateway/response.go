@@ -21,18 +21,37 @@ const (
 
 // addUnsent charges bytes that wait for a client, or gives them back. It reports whether the token had room for more.
 func (g *Gateway) addUnsent(b *bearer, bytes int64) bool {
-	return unsentAdmits(b.unsent.Add(bytes)-bytes, g.unsent.Add(bytes)-bytes, bytes)
+	var own int64
+	if b.user != nil {
+		own = b.user.held.unsent.Add(bytes) - bytes
+	}
+	held, used := b.unsent.Add(bytes)-bytes, g.unsent.Add(bytes)-bytes
+	return unsentAdmits(held, used, bytes) && b.userMayKeep(own, held, used)
 }
 
 // reads reports whether a token's clients keep up well enough to be given more. It fails well before addUnsent does,
 // so that a slow reader is refused calls, and doesn't lose their replies.
-func (g *Gateway) reads(b *bearer) bool { return unsentAdmits(2*b.unsent.Load(), g.unsent.Load(), 0) }
+func (g *Gateway) reads(b *bearer) bool { return g.mayKeep(b, 8) }
+
+// mayKeep reports whether a token may have so many quarters of the unsent bytes that it has.
+func (g *Gateway) mayKeep(b *bearer, quarters int64) bool {
+	var own int64
+	if b.user != nil {
+		own = b.user.held.unsent.Load() * quarters / 4
+	}
+	held, used := b.unsent.Load()*quarters/4, g.unsent.Load()
+	return unsentAdmits(held, used, 0) && b.userMayKeep(own, held, used)
+}
+
+// userMayKeep is true of any other token. It takes the unsent bytes of the user, of its tenant and of the gateway.
+func (b *bearer) userMayKeep(own, held, used int64) bool {
+	return b.user == nil || userMayHold(own, held, max(int64(admission.Pool{Size: gatewayUnsent, Used: int(used)}.Share()), unsentReserve))
+}
 
 // dropsBehind reports whether a pipeline is to drop a large outcome that would wait behind so many bytes. Near its token's limit it keeps
 // a few, so that its link stays busy while it fetches the next. Many pipelines pass the limit even so, and each then keeps one turn.
 func (g *Gateway) dropsBehind(b *bearer, waiting int64) bool {
-	held, used := b.unsent.Load(), g.unsent.Load()
-	return waiting >= unsentReserve && !unsentAdmits(held+held/4, used, 0) || waiting >= turnBytes && !unsentAdmits(held, used, 0)
+	return waiting >= unsentReserve && !g.mayKeep(b, 5) || waiting >= turnBytes && !g.mayKeep(b, 4)
 }
 
 func unsentAdmits(held, used, more int64) bool {

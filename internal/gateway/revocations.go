@@ -32,6 +32,7 @@ const (
 // revocations is the gateway's copy of the registry's list of revoked tokens.
 type revocations struct {
 	ids   map[string]bool
+	keys  keyList
 	index uint64 // of the registry's log, as of which the list is whole
 	path  string // empty if it isn't kept
 	dirty bool
@@ -65,9 +66,10 @@ func (r *revocations) await(ctx context.Context) {
 }
 
 type savedRevocations struct {
-	Format int      `json:"format"`
-	Index  uint64   `json:"index"`
-	IDs    []string `json:"ids"`
+	Format   int      `json:"format"`
+	Index    uint64   `json:"index"`
+	IDs      []string `json:"ids"`
+	UserKeys keyList  `json:"user_keys,omitzero"`
 }
 
 // load leaves r with no list if it fails, as if the file had been lost.
@@ -90,6 +92,7 @@ func (r *revocations) load(dir string) error {
 	case saved.Format != revocationsFormat:
 		return fmt.Errorf("%s has format %d, and this program reads %d", r.path, saved.Format, revocationsFormat)
 	}
+	r.keys = saved.UserKeys
 	r.update(saved.Index, saved.IDs)
 	r.dirty = byHand
 	return nil
@@ -119,7 +122,7 @@ func (r *revocations) save() error {
 	if !r.dirty || r.path == "" {
 		return nil
 	}
-	err := writeRevocations(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
+	err := writeRevocations(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids)), r.keys})
 	r.dirty = err != nil
 	return err
 }
@@ -161,15 +164,16 @@ func decodeRevocations(report *control.Report) (index uint64, list *request.Revo
 	return response.Index, list, err == nil
 }
 
-func revocationsQuestion(confirmed bool) *control.Question {
-	q := (&request.Query{Kind: &request.Query_Revocations{Revocations: true}}).Question()
+// revocationsQuestion takes the version of the users' keys that the asker has.
+func revocationsQuestion(confirmed bool, keysKnown uint64) *control.Question {
+	q := (&request.Query{UserKeysKnown: keysKnown, Kind: &request.Query_Revocations{Revocations: true}}).Question()
 	q.Confirmed = confirmed
 	return q
 }
 
 // pollRevocations reports whether the registry has answered. Its goroutine is the only writer of the list, and reads it without the lock.
 func (g *Gateway) pollRevocations(confirmed bool) bool {
-	question, timeout := revocationsQuestion(confirmed), revocationPoll
+	question, timeout := revocationsQuestion(confirmed, g.bearers.revoked.keys.Version), revocationPoll
 	if !g.bearers.revoked.known() { // a leader that is new or deposed may lack some, and there is no list to hold its own against
 		question.Confirmed, timeout = true, firstListWait
 	}
@@ -186,6 +190,7 @@ func (g *Gateway) pollRevocations(confirmed bool) bool {
 		return false
 	}
 	g.bearers.mu.Lock()
+	g.bearers.revoked.updateKeys(index, list.UserKeys)
 	g.bearers.revoked.update(index, list.Ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()

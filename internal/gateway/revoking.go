@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/platform/process"
@@ -38,7 +39,9 @@ type sharedList struct {
 
 type listVersion struct {
 	ids     map[string]bool
-	encoded []byte // as the registry would answer
+	keys    keyList
+	index   uint64
+	encoded []byte // the answer for one who has the keys
 	poll    uint64 // the last that the registry has confirmed
 }
 
@@ -54,12 +57,18 @@ func (l *sharedList) publish(r *revocations, poll uint64) {
 	if !r.known() {
 		return
 	}
-	response := request.NewResponse(&request.Revocations{Ids: slices.Collect(maps.Keys(r.ids))}, nil)
-	response.Index = r.index
-	version := &listVersion{r.ids, control.Append(nil, response), poll}
+	version := &listVersion{ids: r.ids, keys: r.keys, index: r.index, poll: poll}
+	version.encoded = version.encode(r.keys.Version)
 	if l.latest.Store(version); r.path == "" || !r.dirty && r.saving == nil {
 		l.saved.Store(version)
 	}
+}
+
+// encode answers as the registry would.
+func (v *listVersion) encode(keysKnown uint64) []byte {
+	response := request.NewResponse(&request.Revocations{Ids: slices.Collect(maps.Keys(v.ids)), UserKeys: v.keys.message(keysKnown)}, nil)
+	response.Index = v.index
+	return control.Append(nil, response)
 }
 
 // answer gives another gateway the list. One that wants it confirmed is waiting for a revocation, and gets what is on the disk.
@@ -71,6 +80,10 @@ func (l *sharedList) answer(q *control.Question) *control.Report {
 	}
 	if version == nil {
 		return &control.Report{Error: errNoList.Error()}
+	}
+	// One that waits for a change needs only the keys' version.
+	if query := new(request.Query); !q.Confirmed && proto.Unmarshal(q.GetRegistry(), query) == nil && query.UserKeysKnown < version.keys.Version {
+		return &control.Report{Registry: version.encode(query.UserKeysKnown)}
 	}
 	return &control.Report{Registry: version.encoded}
 }
@@ -87,7 +100,7 @@ func (g *Gateway) withPeers(f func(grid.NodeID)) {
 // askPeer returns nil if there is no answer.
 func (g *Gateway) askPeer(peer grid.NodeID, confirmed bool) *control.Report {
 	reports := make(chan *control.Report, 1)
-	g.cfg.Router.AskNode(peer, revocationsQuestion(confirmed), peerTimeout, func(report *control.Report, _ error) { reports <- report })
+	g.cfg.Router.AskNode(peer, revocationsQuestion(confirmed, g.revoked.latest.Load().keys.Version), peerTimeout, func(report *control.Report, _ error) { reports <- report })
 	select {
 	case report := <-reports:
 		return report
@@ -106,12 +119,13 @@ func (g *Gateway) borrowRevocations() {
 			g.bearers.mu.Lock()
 			defer g.bearers.mu.Unlock()
 			r := &g.bearers.revoked
+			r.updateKeys(index, list.UserKeys)
 			r.update(index, slices.AppendSeq(list.Ids, maps.Keys(r.ids)))
 		}
 	})
 }
 
-var errNotSpread = errors.New("the registry has the revocation, but this gateway could not fetch and save it: see `meridian status`, and run it again")
+var errNotSpread = errors.New("the registry has the change, but this gateway could not fetch and save it: see `meridian status`, and run it again")
 
 // spreadRevocations follows a change of the registry's list. It doesn't end with its request, whose own token may be among the revoked.
 func (g *Gateway) spreadRevocations() error {
@@ -127,7 +141,7 @@ func (g *Gateway) spreadRevocations() error {
 		return connect.NewError(connect.CodeUnavailable, errNotSpread)
 	}
 	g.withPeers(func(peer grid.NodeID) {
-		if !g.within(l.patience, func() bool { return covers(g.askPeer(peer, true), l.saved.Load().ids) }) {
+		if !g.within(l.patience, func() bool { return covers(g.askPeer(peer, true), l.saved.Load()) }) {
 			g.cfg.Log.Warn("a gateway has not saved a revocation, and may accept the token until it reaches the registry or another gateway", "gateway", peer)
 		}
 	})
@@ -144,13 +158,13 @@ func (g *Gateway) within(timeout time.Duration, holds func() bool) bool {
 	return true
 }
 
-// covers reports whether a gateway's list has all of some ids.
-func covers(report *control.Report, ids map[string]bool) bool {
+// covers reports whether a gateway's list has all of another's ids, and keys that are no older.
+func covers(report *control.Report, ours *listVersion) bool {
 	_, list, ok := decodeRevocations(report)
-	if !ok {
+	if !ok || list.UserKeys.GetVersion() < ours.keys.Version {
 		return false
 	}
-	missing := maps.Clone(ids)
+	missing := maps.Clone(ours.ids)
 	for _, id := range list.Ids {
 		delete(missing, id)
 	}

@@ -29,7 +29,10 @@ type sessionPool struct {
 
 // A borrower is one subject that calls one service or partition. A session counts against its subject there, so it is lent to no other.
 // The instance is its token's: see token.Claims.Session.
-type borrower struct{ tenant, subject, instance, address string }
+type borrower struct {
+	tenant, subject, instance, address string
+	user                               bool
+}
 
 type pooledSession struct {
 	id     grid.SessionID

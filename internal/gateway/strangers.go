@@ -286,11 +286,11 @@ func (v *visitor) change(f func()) (unpaid bool) {
 	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed)
 	switch {
 	case !busy && v.payer != nil:
-		v.payer.busy.Add(-1)
+		v.payer.addBusy(-1)
 		v.payer = nil
 	case !busy || v.payer != nil || v.bearer == nil:
-	case v.bearer.busy.Add(1) > maxBusyConnections:
-		v.bearer.busy.Add(-1)
+	case !v.bearer.addBusy(1):
+		v.bearer.addBusy(-1)
 	default:
 		v.payer = v.bearer
 	}

@@ -48,6 +48,7 @@ func (all usageMetrics) Collect(out chan<- prometheus.Metric) {
 		}
 		add(prometheus.GaugeValue, "services", "The tenant's services.", float64(u.Tenant.Services))
 		add(prometheus.GaugeValue, "modules", "The different modules that they run.", float64(u.Tenant.Modules))
+		add(prometheus.GaugeValue, "user_keys", "The keys with which it signs its users' tokens.", float64(len(u.Tenant.UserKeys)))
 		if !u.Incomplete { // a counter that fell would be taken to have begun again
 			add(prometheus.CounterValue, "calls_total", "Calls that its services have run.", float64(u.Calls))
 			add(prometheus.CounterValue, "cpu_seconds_total", "The time of their handlers, by its fuel.", u.CpuSeconds)

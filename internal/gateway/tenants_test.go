@@ -16,7 +16,7 @@ var promisedToTenants = map[token.Role]string{
 	token.Any:    "Where",
 	token.Call:   "Call Query /v1/call/s/add /v1/query/s/get /v1/pipeline",
 	token.View:   "ListServices ListMoves Status Top Waits SlowCalls Explain ListTenants Usage ListEgress /metrics",
-	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant SetSecret DeleteSecret IssueToken RevokeToken ListTokens",
+	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience SetTenant SetSecret DeleteSecret IssueToken RevokeToken ListTokens AddUserKey RemoveUserKey",
 }
 
 func TestATenantIsRefusedEveryEndpointThatIsNotPromisedToIt(t *testing.T) {

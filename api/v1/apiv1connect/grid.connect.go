@@ -117,6 +117,10 @@ const (
 	GridSetAudienceProcedure = "/meridian.v1.Grid/SetAudience"
 	// GridUsageProcedure is the fully-qualified name of the Grid's Usage RPC.
 	GridUsageProcedure = "/meridian.v1.Grid/Usage"
+	// GridAddUserKeyProcedure is the fully-qualified name of the Grid's AddUserKey RPC.
+	GridAddUserKeyProcedure = "/meridian.v1.Grid/AddUserKey"
+	// GridRemoveUserKeyProcedure is the fully-qualified name of the Grid's RemoveUserKey RPC.
+	GridRemoveUserKeyProcedure = "/meridian.v1.Grid/RemoveUserKey"
 	// GridSetEgressProcedure is the fully-qualified name of the Grid's SetEgress RPC.
 	GridSetEgressProcedure = "/meridian.v1.Grid/SetEgress"
 	// GridSetSecretProcedure is the fully-qualified name of the Grid's SetSecret RPC.
@@ -228,6 +232,11 @@ type GridClient interface {
 	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
 	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
 	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// AddUserKey lets in the users whose tokens a key signs. It returns when the gateways have it, and may be repeated.
+	// Such tokens may only Call and Query. Role: operate, or the tenant's deploy.
+	AddUserKey(context.Context, *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error)
+	// RemoveUserKey ends all tokens of a key, as RevokeToken ends one. Role: operate, or the tenant's deploy.
+	RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error)
 	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
 	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
@@ -511,6 +520,18 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("Usage")),
 			connect.WithClientOptions(opts...),
 		),
+		addUserKey: connect.NewClient[v1.AddUserKeyRequest, v1.Tenant](
+			httpClient,
+			baseURL+GridAddUserKeyProcedure,
+			connect.WithSchema(gridMethods.ByName("AddUserKey")),
+			connect.WithClientOptions(opts...),
+		),
+		removeUserKey: connect.NewClient[v1.RemoveUserKeyRequest, v1.Tenant](
+			httpClient,
+			baseURL+GridRemoveUserKeyProcedure,
+			connect.WithSchema(gridMethods.ByName("RemoveUserKey")),
+			connect.WithClientOptions(opts...),
+		),
 		setEgress: connect.NewClient[v1.SetEgressRequest, v1.ListEgressResponse](
 			httpClient,
 			baseURL+GridSetEgressProcedure,
@@ -612,6 +633,8 @@ type gridClient struct {
 	listTenants     *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
 	setAudience     *connect.Client[v1.SetAudienceRequest, v1.SetAudienceResponse]
 	usage           *connect.Client[v1.UsageRequest, v1.UsageResponse]
+	addUserKey      *connect.Client[v1.AddUserKeyRequest, v1.Tenant]
+	removeUserKey   *connect.Client[v1.RemoveUserKeyRequest, v1.Tenant]
 	setEgress       *connect.Client[v1.SetEgressRequest, v1.ListEgressResponse]
 	setSecret       *connect.Client[v1.SetSecretRequest, v1.ListEgressResponse]
 	deleteSecret    *connect.Client[v1.DeleteSecretRequest, v1.ListEgressResponse]
@@ -833,6 +856,16 @@ func (c *gridClient) Usage(ctx context.Context, req *connect.Request[v1.UsageReq
 	return c.usage.CallUnary(ctx, req)
 }
 
+// AddUserKey calls meridian.v1.Grid.AddUserKey.
+func (c *gridClient) AddUserKey(ctx context.Context, req *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error) {
+	return c.addUserKey.CallUnary(ctx, req)
+}
+
+// RemoveUserKey calls meridian.v1.Grid.RemoveUserKey.
+func (c *gridClient) RemoveUserKey(ctx context.Context, req *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error) {
+	return c.removeUserKey.CallUnary(ctx, req)
+}
+
 // SetEgress calls meridian.v1.Grid.SetEgress.
 func (c *gridClient) SetEgress(ctx context.Context, req *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
 	return c.setEgress.CallUnary(ctx, req)
@@ -969,6 +1002,11 @@ type GridHandler interface {
 	SetAudience(context.Context, *connect.Request[v1.SetAudienceRequest]) (*connect.Response[v1.SetAudienceResponse], error)
 	// Usage gives the calls, CPU and bytes of the token's own tenant, or to an operator of all. Role: view.
 	Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error)
+	// AddUserKey lets in the users whose tokens a key signs. It returns when the gateways have it, and may be repeated.
+	// Such tokens may only Call and Query. Role: operate, or the tenant's deploy.
+	AddUserKey(context.Context, *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error)
+	// RemoveUserKey ends all tokens of a key, as RevokeToken ends one. Role: operate, or the tenant's deploy.
+	RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error)
 	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
 	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
@@ -1248,6 +1286,18 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("Usage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridAddUserKeyHandler := connect.NewUnaryHandler(
+		GridAddUserKeyProcedure,
+		svc.AddUserKey,
+		connect.WithSchema(gridMethods.ByName("AddUserKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridRemoveUserKeyHandler := connect.NewUnaryHandler(
+		GridRemoveUserKeyProcedure,
+		svc.RemoveUserKey,
+		connect.WithSchema(gridMethods.ByName("RemoveUserKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridSetEgressHandler := connect.NewUnaryHandler(
 		GridSetEgressProcedure,
 		svc.SetEgress,
@@ -1388,6 +1438,10 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridSetAudienceHandler.ServeHTTP(w, r)
 		case GridUsageProcedure:
 			gridUsageHandler.ServeHTTP(w, r)
+		case GridAddUserKeyProcedure:
+			gridAddUserKeyHandler.ServeHTTP(w, r)
+		case GridRemoveUserKeyProcedure:
+			gridRemoveUserKeyHandler.ServeHTTP(w, r)
 		case GridSetEgressProcedure:
 			gridSetEgressHandler.ServeHTTP(w, r)
 		case GridSetSecretProcedure:
@@ -1581,6 +1635,14 @@ func (UnimplementedGridHandler) SetAudience(context.Context, *connect.Request[v1
 
 func (UnimplementedGridHandler) Usage(context.Context, *connect.Request[v1.UsageRequest]) (*connect.Response[v1.UsageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Usage is not implemented"))
+}
+
+func (UnimplementedGridHandler) AddUserKey(context.Context, *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.AddUserKey is not implemented"))
+}
+
+func (UnimplementedGridHandler) RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.RemoveUserKey is not implemented"))
 }
 
 func (UnimplementedGridHandler) SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {

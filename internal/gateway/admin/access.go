@@ -74,7 +74,7 @@ func (s *Server) RevokeToken(ctx context.Context, r *connect.Request[apiv1.Revok
 	if strings.Contains(q.Id, ".") || len(q.Id) > maxTextBytes {
 		claims, err := s.cfg.Key.Verify(strings.TrimSpace(q.Id), time.Time{}) // also if this clock says that it has expired
 		if err != nil {
-			return nil, invalid("nothing was revoked: this is neither an id nor a whole token of this grid: see meridian token list")
+			return nil, invalid("nothing was revoked: this is neither an id nor a whole token of this grid: see meridian token list. A user's token ends only with its key")
 		}
 		q.Id, q.Unlisted = claims.ID, true
 	}

@@ -82,6 +82,8 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridCreateTenantProcedure:    token.Operate,
 	apiv1connect.GridSetTenantProcedure:       token.Operate,
 	apiv1connect.GridDeleteTenantProcedure:    token.Operate,
+	apiv1connect.GridAddUserKeyProcedure:      token.Operate,
+	apiv1connect.GridRemoveUserKeyProcedure:   token.Operate,
 	apiv1connect.GridIssueTokenProcedure:      token.Operate,
 	apiv1connect.GridRevokeTokenProcedure:     token.Operate,
 	apiv1connect.GridListTokensProcedure:      token.Operate,
@@ -254,7 +256,7 @@ func mayUndo(c *request.Command) bool {
 		return kind.Order.AutopilotAfter == nil
 	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
 		*request.Command_SetAutopilot, *request.Command_SetModuleBudget, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant,
-		*request.Command_SetEgress, *request.Command_SetSecret:
+		*request.Command_SetEgress, *request.Command_SetSecret, *request.Command_AddUserKey, *request.Command_RemoveUserKey:
 		return true
 	}
 	return false

@@ -35,6 +35,7 @@ func vetMessage(m protoreflect.Message) (values int, err error) {
 		case field.Message() != nil:
 			inner, err = vetMessage(v.Message())
 		case field.FullName() == "meridian.v1.SetSecretRequest.value": // sealing bounds it
+		case field.FullName() == "meridian.v1.AddUserKeyRequest.public_key": // and parsing this
 		case field.Kind() == protoreflect.StringKind:
 			size = len(v.String())
 		case field.Kind() == protoreflect.BytesKind && (name == "from" || name == "end" || name == "prefix"):

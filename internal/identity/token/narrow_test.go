@@ -1,6 +1,7 @@
 package token
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 func TestATokenMakesNoWiderOne(t *testing.T) {
 	parent := Claims{Tenant: "acme", Role: Deploy, Expires: time.Unix(1000, 0), Rate: 10, InFlight: 20}
 	child := Claims{Role: Deploy, Expires: time.Unix(2000, 0)}
-	if err := child.Narrow(&parent); err != nil || child != parent {
+	if err := child.Narrow(&parent); err != nil || !reflect.DeepEqual(child, parent) {
 		t.Errorf("%+v, %v", child, err)
 	}
 	for _, wider := range []Claims{{Role: Operate}, {Role: Call, Tenant: "zeta"}, {Role: Call, Rate: 11}, {Role: Call, InFlight: 21}} {
@@ -36,7 +37,7 @@ func TestNoNameReachesAnotherTenantsSession(t *testing.T) {
 func TestABuildWithoutTenantsRefusesANarrowToken(t *testing.T) {
 	key := NewKey()
 	for _, c := range []Claims{{}, {Tenant: "acme"}, {Service: "visits"}} {
-		narrow := c != Claims{}
+		narrow := c.Tenant+c.Service != ""
 		c.ID, c.Subject, c.Role, c.Expires = "id", "ann", Call, time.Now().Add(time.Hour)
 		secret, _ := key.Sign(c)
 		if got, err := key.Verify(secret, time.Now()); err != nil || got.Tenant != c.Tenant || got.Service != c.Service {

@@ -3,6 +3,7 @@
 // A token is a JSON Web Token, signed with a key that only the gateways and the grid's owner hold. So a
 // gateway checks it without asking anyone, and calls flow while the registry is down. The price is that a
 // token can't be taken back by forgetting it: the registry lists those that must be turned away.
+// A tenant can also sign tokens for its own users: see user.go.
 package token
 
 import (
@@ -70,6 +71,8 @@ type Claims struct {
 	InFlight int // unanswered calls; 0 is DefaultInFlight
 	// Pass says that the holder of the key has made the token for the moment, and keeps it nowhere. The API issues none.
 	Pass bool
+	// Grants are all that a user's token allows. The grid's own tokens have none.
+	Grants []Grant `json:",omitempty"`
 }
 
 const (
@@ -107,6 +110,9 @@ func (c *Claims) Session(name []byte) grid.SessionID {
 	if instance := c.Instance(); instance != "" {
 		who = wire.Bytes(append(who, 0, 0), instance) // nor has any tenant
 	}
+	if c.IsUser() {
+		who = append(who, 0, 0, 0) // nor has any instance. So a user never shares sessions with a token of the grid's
+	}
 	who = wire.Bytes(who, c.Subject)
 	sum, subject := sha256.Sum256(append(who, name...)), sha256.Sum256(who)
 	copy(sum[4:8], subject[:]) // see grid.SessionID.Subject
@@ -125,7 +131,11 @@ func (c *Claims) Instance() string {
 func (c *Claims) Caller() grid.Caller { return grid.NewCaller(c.Tenant, c.Subject, c.Role == Operate) }
 
 // CheckService returns an error if the token is for one service, class or instance, and the address is not that or one of its instances.
+// A user's token must allow some method there.
 func (c *Claims) CheckService(address []byte) error {
+	if c.IsUser() && !c.grants(address, func(g *Grant) bool { return len(g.Methods) > 0 }) {
+		return fmt.Errorf("this user's token allows no method of %q", address)
+	}
 	class, _, _ := grid.CutInstance(address)
 	if c.Service != "" && c.Service != string(address) && c.Service != string(class) {
 		return fmt.Errorf("this token may call only %q", c.Service)
@@ -137,6 +147,8 @@ func (c *Claims) check() error {
 	switch {
 	case c.Subject == "" || len(c.Subject) > MaxSubjectBytes || !utf8.ValidString(c.Subject):
 		return fmt.Errorf("a token needs a subject: text of 1 to %d bytes", MaxSubjectBytes)
+	case c.IsUser():
+		return errors.New("only a tenant signs its users' tokens")
 	case c.ID == "":
 		return errors.New("a token needs an id")
 	case c.Expires.IsZero():

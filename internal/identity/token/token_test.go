@@ -2,6 +2,7 @@ package token
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func TestATokenSaysWhatWasSigned(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := Claims{ID: "id", Subject: "ada", Role: View, Expires: now.Add(time.Hour), Rate: 5, InFlight: 7}
-	if got, err := key.Verify(sign(t, key, want), now); err != nil || got != want {
+	if got, err := key.Verify(sign(t, key, want), now); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	if _, err := key.Verify(sign(t, key, want), want.Expires); !errors.Is(err, ErrExpired) {

@@ -140,8 +140,8 @@ func (r *Registry) listTokens(in scope) *apiv1.ListTokensResponse {
 	return &apiv1.ListTokensResponse{Tokens: r.findTokens(func(t *apiv1.Token) bool { return in.has(t.Tenant) && !expiredBy(t, r.env.Wall()) })}
 }
 
-func (r *Registry) revocations() *request.Revocations {
-	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion, SettledWall: int64(r.env.SettledWall())}
+func (r *Registry) revocations(userKeysKnown uint64) *request.Revocations {
+	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion, SettledWall: int64(r.env.SettledWall()), UserKeys: r.userKeys(userKeysKnown)}
 	for _, id := range r.records.Scan(record.Key(record.RevokedKeys), nil) {
 		revoked.Ids = append(revoked.Ids, string(id))
 	}

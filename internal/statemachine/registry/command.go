@@ -109,6 +109,10 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return r.setTenant(c, kind.SetTenant)
 	case *request.Command_DeleteTenant:
 		return nil, r.deleteTenant(c, kind.DeleteTenant.Name)
+	case *request.Command_AddUserKey:
+		return r.addUserKey(c, kind.AddUserKey)
+	case *request.Command_RemoveUserKey:
+		return r.removeUserKey(c, kind.RemoveUserKey)
 	case *request.Command_SetEgress:
 		return r.setEgress(c, kind.SetEgress)
 	case *request.Command_SetSecret:

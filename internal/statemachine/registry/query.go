@@ -59,7 +59,7 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 	case *request.Query_EgressPolicy:
 		return r.egressPolicy(kind.EgressPolicy), nil
 	case *request.Query_Revocations:
-		return r.revocations(), nil
+		return r.revocations(q.UserKeysKnown), nil
 	case *request.Query_Audit:
 		return r.listAudit(kind.Audit), nil
 	case *request.Query_Owners:

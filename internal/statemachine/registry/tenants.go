@@ -75,21 +75,36 @@ func (r *Registry) createTenant(c *request.Command, q *apiv1.CreateTenantRequest
 }
 
 func (r *Registry) setTenant(c *request.Command, q *apiv1.SetTenantRequest) (*apiv1.Tenant, error) {
-	t, err := r.liveTenant(q.Name)
-	switch {
-	case err != nil || !scopeOf(c).has(q.Name):
-		return nil, noTenant(q.Name)
-	case !c.Operator && proto.Size(q.Quotas) > 0:
+	t, err := r.tenantToChange(c, q.Name)
+	if err != nil {
+		return nil, err
+	} else if !c.Operator && proto.Size(q.Quotas) > 0 {
 		return nil, forbidden("only an operator may set quotas")
+	}
+	return r.configureTenant(c, "set-tenant", t, q.Quotas, q.Origins)
+}
+
+// tenantToChange returns a tenant, if the command may change it and has not been overtaken.
+func (r *Registry) tenantToChange(c *request.Command, name string) (*record.Tenant, error) {
+	t, err := r.liveTenant(name)
+	if err != nil || !scopeOf(c).has(name) {
+		return nil, noTenant(name)
 	}
 	set := t.SetAsOf
 	if !c.Operator { // or a tenant could keep an operator from lowering its quotas
 		set = max(set, t.OwnAsOf)
 	}
-	if err := checkAsOf(c, set, "the tenant %q", q.Name); err != nil {
-		return nil, err
+	return t, checkAsOf(c, set, "the tenant %q", name)
+}
+
+// saveChangedTenant also shuts out the commands that were asked for before this one.
+func (r *Registry) saveChangedTenant(c *request.Command, t *record.Tenant) {
+	if c.Operator {
+		t.SetAsOf = max(t.SetAsOf, c.AsOf)
+	} else {
+		t.OwnAsOf = max(t.OwnAsOf, c.AsOf)
 	}
-	return r.configureTenant(c, "set-tenant", t, q.Quotas, q.Origins)
+	r.saveTenant(t)
 }
 
 // configureTenant gives a tenant the settings that are not left out, and saves it.
@@ -109,14 +124,9 @@ func (r *Registry) configureTenant(c *request.Command, action string, t *record.
 		}
 		r.announce(t)
 	}
-	if c.Operator {
-		t.SetAsOf = max(t.SetAsOf, c.AsOf)
-	} else {
-		t.OwnAsOf = max(t.OwnAsOf, c.AsOf)
-	}
 	r.state.TenantsVersion++
 	r.tenants.Set(v.Name, t)
-	r.saveTenant(t)
+	r.saveChangedTenant(c, t)
 	r.audit(c, 0, action, "%s: services %d, bytes %d, modules %d, cpu %g, requests %d, origins %v",
 		v.Name, v.Quotas.GetServices(), v.Quotas.GetBytes(), v.Quotas.GetModules(), v.Quotas.GetCpu(), v.Quotas.GetRequests(), v.Origins)
 	return r.describeTenant(t), nil
@@ -162,7 +172,9 @@ func (r *Registry) deleteTenant(c *request.Command, name string) error {
 	for s := range r.liveUnder(name) {
 		return conflict("the tenant %q still has services, such as %q: delete them first", name, s.Address)
 	}
-	t.Deleted = true
+	if t.Deleted = true; len(t.View.UserKeys) > 0 {
+		r.setUserKeys(t, nil)
+	}
 	r.state.TenantsVersion++
 	r.saveTenant(t)
 	id := grid.TenantRevocation(name)

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,9 @@ import (
 
 // floodConnections is nearly all that a tenant may have open at a gateway.
 const floodConnections = 1000
+
+// statusOvertaken stands for the 400 of a change that a later copy of itself has overtaken.
+const statusOvertaken = -http.StatusBadRequest
 
 // flood repeats a request until stop is called, and returns once each connection has sent one. A procedure may also be a path.
 // Stop counts the answers by their status.
@@ -47,6 +49,14 @@ func (p party) flood(u user, procedure, body string) (stop func() map[int]int) {
 				request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(fresh))
 				request.Header = http.Header{"Authorization": {"Bearer " + p.token}, "Content-Type": {kind}}
 				if response, err := transport.RoundTrip(request); err == nil {
+					if response.StatusCode == http.StatusBadRequest {
+						reason, err := io.ReadAll(response.Body)
+						if err != nil { // the flood has been stopped
+							response.StatusCode = 0
+						} else if strings.Contains(string(reason), "has overtaken") {
+							response.StatusCode = statusOvertaken
+						}
+					}
 					io.Copy(io.Discard, response.Body)
 					response.Body.Close()
 					mu.Lock()
@@ -93,7 +103,14 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 	}
 	fill := strings.NewReplacer("ADDRESS", acme.address, "HASH", base64.StdEncoding.EncodeToString(sum))
 	methods := apiv1.File_api_v1_grid_proto.Services().Get(0).Methods()
-	overtaken := []string{"Upgrade", "SetAudience", "SetSecret"} // by their own later copies, which gives 400 too
+	// A flood of one of these may hear of nothing but its overtaken copies. Another command then shows that some copy was carried out.
+	effects := map[string]struct{ command, shows string }{
+		"Upgrade":       {"audit", "acme:0 from module"},
+		"SetAudience":   {zeta.line("call acme:0 who"), "zeta|ann|"},
+		"SetSecret":     {"egress list", "secret key"},
+		"AddUserKey":    {"user-key list", "EdDSA"},
+		"RemoveUserKey": {"user-key list", "No keys"},
+	}
 	names := []string{"/metrics", "/v1/call/acme:0/who"}
 	for i := range methods.Len() {
 		names = append(names, string(methods.Get(i).Name()))
@@ -107,12 +124,19 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 					body = known
 				}
 			}
+			effect, hasEffect := effects[name]
 			stop := acme.flood(u, name, fill.Replace(body))
 			defer func() {
 				statuses := stop()
 				u.Logf("the answers, by status: %v", statuses)
-				if statuses[401]+statuses[405]+statuses[415] > 0 || statuses[400] > 0 && statuses[200] == 0 && !slices.Contains(overtaken, name) {
+				refused := statuses[400]+statuses[statusOvertaken] > 0 && statuses[200] == 0
+				if hasEffect {
+					refused = statuses[400] > 0
+				}
+				if statuses[401]+statuses[405]+statuses[415] > 0 || refused {
 					u.Errorf("the flood's requests are malformed, and so cost nothing")
+				} else if hasEffect {
+					u.mentions(effect.command, effect.shows)
 				}
 			}()
 			began := time.Now()
@@ -126,6 +150,13 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 			u.contains(zeta.request(u, "/meridian.v1.Grid/Inspect", `{"address":"zeta:vault"}`), "200 ")
 			u.contains(zeta.request(u, "/meridian.v1.Grid/SetAudience", `{"address":"zeta:vault"}`), "200 ")
 			u.run("move zeta:mover --to %d", (i+1)%2)
+			u.waitUntil("the flood has had its effect", func() bool {
+				if !hasEffect {
+					return true
+				}
+				output, _, _ := u.try(nil, effect.command)
+				return strings.Contains(output, effect.shows)
+			})
 			u.run("token revoke %s", leaked.token)
 			u.waitUntil("the revoked token is refused", func() bool {
 				return strings.HasPrefix(leaked.request(u, "/v1/call/zeta:vault/who", ""), "401 ")

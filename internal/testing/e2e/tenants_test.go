@@ -42,6 +42,7 @@ var doors = map[string]string{
 	"Logs": `{"address":"ADDRESS"}`, "Inspect": `{"address":"ADDRESS"}`, "Abandon": `{"address":"ADDRESS","olderThan":"0s"}`,
 	"Usage": `{"services":true}`, "RevokeToken": `{"id":"none"}`, "IssueToken": `{}`, "SetTenant": `{"name":"none"}`,
 	"ListEgress": `{}`, "SetSecret": `{"name":"key","value":"open sesame","hosts":["pay.example:443"]}`, "DeleteSecret": `{"name":"none"}`,
+	"AddUserKey": `{"id":"door","publicKey":"-----BEGIN PUBLIC KEY-----\nMCowBQYDK2VwAyEAGb9ECWmEzf6FQbrBZ9w7lshQhqowtrbLDFw4rXAxZuE=\n-----END PUBLIC KEY-----"}`, "RemoveUserKey": `{"id":"door"}`,
 }
 
 // tryEveryDoor has one party try to reach another's service. The answers must be those for an address at which there is none.

@@ -50,18 +50,19 @@ type State struct {
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
 	LastPending      uint64                 `protobuf:"varint,12,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
 	// What the store holds, for its bounds.
-	EndedMoves     uint64   `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
-	RequestMemos   []*Queue `protobuf:"bytes,45,rep,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
-	KeyMemos       []*Queue `protobuf:"bytes,46,rep,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
-	AuditRecords   []*Queue `protobuf:"bytes,47,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
-	ModuleBytes    int64    `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
-	Tokens         uint32   `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	LastFiled      uint64   `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
-	LastModule     uint64   `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
-	ModuleBudget   int64    `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
-	TenantsVersion uint64   `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
-	EgressVersion  uint64   `protobuf:"varint,690,opt,name=egress_version,json=egressVersion,proto3" json:"egress_version,omitempty"`
-	EgressHeld     bool     `protobuf:"varint,691,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"` // since a restore
+	EndedMoves      uint64   `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
+	RequestMemos    []*Queue `protobuf:"bytes,45,rep,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
+	KeyMemos        []*Queue `protobuf:"bytes,46,rep,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
+	AuditRecords    []*Queue `protobuf:"bytes,47,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	ModuleBytes     int64    `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
+	Tokens          uint32   `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled       uint64   `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
+	LastModule      uint64   `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	ModuleBudget    int64    `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
+	TenantsVersion  uint64   `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
+	UserKeysVersion uint64   `protobuf:"varint,75,opt,name=user_keys_version,json=userKeysVersion,proto3" json:"user_keys_version,omitempty"`
+	EgressVersion   uint64   `protobuf:"varint,690,opt,name=egress_version,json=egressVersion,proto3" json:"egress_version,omitempty"`
+	EgressHeld      bool     `protobuf:"varint,691,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"` // since a restore
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
 	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
@@ -328,6 +329,13 @@ func (x *State) GetModuleBudget() int64 {
 func (x *State) GetTenantsVersion() uint64 {
 	if x != nil {
 		return x.TenantsVersion
+	}
+	return 0
+}
+
+func (x *State) GetUserKeysVersion() uint64 {
+	if x != nil {
+		return x.UserKeysVersion
 	}
 	return 0
 }
@@ -2102,7 +2110,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xcc\v\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xf8\v\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2144,7 +2152,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\vlast_module\x18( \x01(\x04R\n" +
 	"lastModule\x12#\n" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12'\n" +
-	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12&\n" +
+	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12*\n" +
+	"\x11user_keys_version\x18K \x01(\x04R\x0fuserKeysVersion\x12&\n" +
 	"\x0eegress_version\x18\xb2\x05 \x01(\x04R\regressVersion\x12 \n" +
 	"\vegress_held\x18\xb3\x05 \x01(\bR\n" +
 	"egressHeld\x12\x18\n" +

@@ -85,7 +85,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -137,6 +137,8 @@ type Command struct {
 	//	*Command_SetTenant
 	//	*Command_DeleteTenant
 	//	*Command_SetAudience
+	//	*Command_AddUserKey
+	//	*Command_RemoveUserKey
 	//	*Command_SetEgress
 	//	*Command_SetSecret
 	//	*Command_ResumeEgress
@@ -528,6 +530,24 @@ func (x *Command) GetSetAudience() *v1.SetAudienceRequest {
 	return nil
 }
 
+func (x *Command) GetAddUserKey() *AddUserKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddUserKey); ok {
+			return x.AddUserKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveUserKey() *v1.RemoveUserKeyRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RemoveUserKey); ok {
+			return x.RemoveUserKey
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetEgress() *v1.SetEgressRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetEgress); ok {
@@ -663,6 +683,14 @@ type Command_SetAudience struct {
 	SetAudience *v1.SetAudienceRequest `protobuf:"bytes,74,opt,name=set_audience,json=setAudience,proto3,oneof"` // v1.SetAudienceResponse
 }
 
+type Command_AddUserKey struct {
+	AddUserKey *AddUserKey `protobuf:"bytes,75,opt,name=add_user_key,json=addUserKey,proto3,oneof"` // v1.Tenant
+}
+
+type Command_RemoveUserKey struct {
+	RemoveUserKey *v1.RemoveUserKeyRequest `protobuf:"bytes,76,opt,name=remove_user_key,json=removeUserKey,proto3,oneof"` // v1.Tenant
+}
+
 type Command_SetEgress struct {
 	SetEgress *v1.SetEgressRequest `protobuf:"bytes,690,opt,name=set_egress,json=setEgress,proto3,oneof"` // EgressRulesList. The gateway has made its hosts canonical
 }
@@ -726,6 +754,10 @@ func (*Command_SetTenant) isCommand_Kind() {}
 func (*Command_DeleteTenant) isCommand_Kind() {}
 
 func (*Command_SetAudience) isCommand_Kind() {}
+
+func (*Command_AddUserKey) isCommand_Kind() {}
+
+func (*Command_RemoveUserKey) isCommand_Kind() {}
 
 func (*Command_SetEgress) isCommand_Kind() {}
 
@@ -1338,9 +1370,10 @@ func (x *Note) GetDetail() string {
 
 // A Query is answered by one replica, outside the log, so the answer may be stale unless its Question is confirmed.
 type Query struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"` // a replica that has applied less refuses
-	Tenant   *string                `protobuf:"bytes,70,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`               // show only what is this tenant's, or if that is empty no tenant's
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`                   // a replica that has applied less refuses
+	Tenant        *string                `protobuf:"bytes,70,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`                                 // show only what is this tenant's, or if that is empty no tenant's
+	UserKeysKnown uint64                 `protobuf:"varint,75,opt,name=user_keys_known,json=userKeysKnown,proto3" json:"user_keys_known,omitempty"` // with revocations: the version of them that the asker has
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_Rollout
@@ -1404,6 +1437,13 @@ func (x *Query) GetTenant() string {
 		return *x.Tenant
 	}
 	return ""
+}
+
+func (x *Query) GetUserKeysKnown() uint64 {
+	if x != nil {
+		return x.UserKeysKnown
+	}
+	return 0
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -1632,6 +1672,7 @@ type Revocations struct {
 	Ids            []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	TenantsVersion uint64                 `protobuf:"varint,2,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"` // rises when a tenant is created, set or deleted
 	SettledWall    int64                  `protobuf:"varint,3,opt,name=settled_wall,json=settledWall,proto3" json:"settled_wall,omitempty"`          // see Command
+	UserKeys       *UserKeys              `protobuf:"bytes,4,opt,name=user_keys,json=userKeys,proto3" json:"user_keys,omitempty"`                    // the registry leaves it out if the asker has its version
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1687,6 +1728,126 @@ func (x *Revocations) GetSettledWall() int64 {
 	return 0
 }
 
+func (x *Revocations) GetUserKeys() *UserKeys {
+	if x != nil {
+		return x.UserKeys
+	}
+	return nil
+}
+
+// UserKeys are those of all tenants.
+type UserKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`     // rises with every change; 0 if there has never been a key
+	Unchanged     bool                   `protobuf:"varint,2,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // from a gateway: the asker needs only the version, so the keys are left out
+	Keys          []*UserKeys_Key        `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserKeys) Reset() {
+	*x = UserKeys{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserKeys) ProtoMessage() {}
+
+func (x *UserKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserKeys.ProtoReflect.Descriptor instead.
+func (*UserKeys) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UserKeys) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UserKeys) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
+
+func (x *UserKeys) GetKeys() []*UserKeys_Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type AddUserKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Key           *v1.UserKey            `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddUserKey) Reset() {
+	*x = AddUserKey{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddUserKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddUserKey) ProtoMessage() {}
+
+func (x *AddUserKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddUserKey.ProtoReflect.Descriptor instead.
+func (*AddUserKey) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AddUserKey) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *AddUserKey) GetKey() *v1.UserKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type SurveyQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too, and the drained groups
@@ -1697,7 +1858,7 @@ type SurveyQuery struct {
 
 func (x *SurveyQuery) Reset() {
 	*x = SurveyQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1870,7 @@ func (x *SurveyQuery) String() string {
 func (*SurveyQuery) ProtoMessage() {}
 
 func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1883,7 @@ func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyQuery.ProtoReflect.Descriptor instead.
 func (*SurveyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurveyQuery) GetServices() bool {
@@ -1769,7 +1930,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1942,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[13]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1955,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Survey) GetBackups() *v1.BackupStatus {
@@ -1948,7 +2109,7 @@ type WaitingMigration struct {
 
 func (x *WaitingMigration) Reset() {
 	*x = WaitingMigration{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2121,7 @@ func (x *WaitingMigration) String() string {
 func (*WaitingMigration) ProtoMessage() {}
 
 func (x *WaitingMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[14]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2134,7 @@ func (x *WaitingMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingMigration.ProtoReflect.Descriptor instead.
 func (*WaitingMigration) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitingMigration) GetGroup() uint32 {
@@ -2011,7 +2172,7 @@ type StuckMoves struct {
 
 func (x *StuckMoves) Reset() {
 	*x = StuckMoves{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2184,7 @@ func (x *StuckMoves) String() string {
 func (*StuckMoves) ProtoMessage() {}
 
 func (x *StuckMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[15]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2197,7 @@ func (x *StuckMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
 func (*StuckMoves) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StuckMoves) GetSource() uint32 {
@@ -2087,7 +2248,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2260,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[16]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2273,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -2161,7 +2322,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2334,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[17]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2347,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Staged) GetMove() uint64 {
@@ -2224,7 +2385,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2397,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[18]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2410,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -2302,7 +2463,7 @@ type OwnersQuery struct {
 
 func (x *OwnersQuery) Reset() {
 	*x = OwnersQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2475,7 @@ func (x *OwnersQuery) String() string {
 func (*OwnersQuery) ProtoMessage() {}
 
 func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[19]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2488,7 @@ func (x *OwnersQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnersQuery.ProtoReflect.Descriptor instead.
 func (*OwnersQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OwnersQuery) GetAddress() string {
@@ -2377,7 +2538,7 @@ type Owners struct {
 
 func (x *Owners) Reset() {
 	*x = Owners{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2550,7 @@ func (x *Owners) String() string {
 func (*Owners) ProtoMessage() {}
 
 func (x *Owners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[20]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2563,7 @@ func (x *Owners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owners.ProtoReflect.Descriptor instead.
 func (*Owners) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Owners) GetService() uint32 {
@@ -2447,7 +2608,7 @@ type EgressRules struct {
 
 func (x *EgressRules) Reset() {
 	*x = EgressRules{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2620,7 @@ func (x *EgressRules) String() string {
 func (*EgressRules) ProtoMessage() {}
 
 func (x *EgressRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[21]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2633,7 @@ func (x *EgressRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressRules.ProtoReflect.Descriptor instead.
 func (*EgressRules) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EgressRules) GetTenant() string {
@@ -2522,7 +2683,7 @@ type SealedSecret struct {
 
 func (x *SealedSecret) Reset() {
 	*x = SealedSecret{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2695,7 @@ func (x *SealedSecret) String() string {
 func (*SealedSecret) ProtoMessage() {}
 
 func (x *SealedSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[22]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2708,7 @@ func (x *SealedSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedSecret.ProtoReflect.Descriptor instead.
 func (*SealedSecret) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SealedSecret) GetName() string {
@@ -2589,7 +2750,7 @@ type SetSecret struct {
 
 func (x *SetSecret) Reset() {
 	*x = SetSecret{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2762,7 @@ func (x *SetSecret) String() string {
 func (*SetSecret) ProtoMessage() {}
 
 func (x *SetSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[23]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2775,7 @@ func (x *SetSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecret.ProtoReflect.Descriptor instead.
 func (*SetSecret) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetSecret) GetTenant() string {
@@ -2641,7 +2802,7 @@ type EgressRulesList struct {
 
 func (x *EgressRulesList) Reset() {
 	*x = EgressRulesList{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2814,7 @@ func (x *EgressRulesList) String() string {
 func (*EgressRulesList) ProtoMessage() {}
 
 func (x *EgressRulesList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[24]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2827,7 @@ func (x *EgressRulesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressRulesList.ProtoReflect.Descriptor instead.
 func (*EgressRulesList) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{24}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EgressRulesList) GetTenants() []*EgressRules {
@@ -2693,7 +2854,7 @@ type EgressQuery struct {
 
 func (x *EgressQuery) Reset() {
 	*x = EgressQuery{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2866,7 @@ func (x *EgressQuery) String() string {
 func (*EgressQuery) ProtoMessage() {}
 
 func (x *EgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[25]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2879,7 @@ func (x *EgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressQuery.ProtoReflect.Descriptor instead.
 func (*EgressQuery) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{25}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EgressQuery) GetTenant() string {
@@ -2748,7 +2909,7 @@ type EgressPolicy struct {
 
 func (x *EgressPolicy) Reset() {
 	*x = EgressPolicy{}
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2921,7 @@ func (x *EgressPolicy) String() string {
 func (*EgressPolicy) ProtoMessage() {}
 
 func (x *EgressPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[26]
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2934,7 @@ func (x *EgressPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressPolicy.ProtoReflect.Descriptor instead.
 func (*EgressPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{26}
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EgressPolicy) GetVersion() uint64 {
@@ -2804,11 +2965,71 @@ func (x *EgressPolicy) GetQuota() uint32 {
 	return 0
 }
 
+type UserKeys_Key struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	PublicKey     string                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserKeys_Key) Reset() {
+	*x = UserKeys_Key{}
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserKeys_Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserKeys_Key) ProtoMessage() {}
+
+func (x *UserKeys_Key) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_registry_request_request_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserKeys_Key.ProtoReflect.Descriptor instead.
+func (*UserKeys_Key) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_registry_request_request_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *UserKeys_Key) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *UserKeys_Key) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UserKeys_Key) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
 var File_internal_statemachine_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xab\x11\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xba\x12\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -2856,7 +3077,10 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18H \x01(\v2\x1d.meridian.v1.SetTenantRequestH\x00R\tsetTenant\x12G\n" +
 	"\rdelete_tenant\x18I \x01(\v2 .meridian.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12D\n" +
-	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudience\x12?\n" +
+	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudience\x12@\n" +
+	"\fadd_user_key\x18K \x01(\v2\x1c.meridian.request.AddUserKeyH\x00R\n" +
+	"addUserKey\x12K\n" +
+	"\x0fremove_user_key\x18L \x01(\v2!.meridian.v1.RemoveUserKeyRequestH\x00R\rremoveUserKey\x12?\n" +
 	"\n" +
 	"set_egress\x18\xb2\x05 \x01(\v2\x1d.meridian.v1.SetEgressRequestH\x00R\tsetEgress\x12=\n" +
 	"\n" +
@@ -2906,10 +3130,11 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb7\x06\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xdf\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1b\n" +
-	"\x06tenant\x18F \x01(\tH\x01R\x06tenant\x88\x01\x01\x12\x1a\n" +
+	"\x06tenant\x18F \x01(\tH\x01R\x06tenant\x88\x01\x01\x12&\n" +
+	"\x0fuser_keys_known\x18K \x01(\x04R\ruserKeysKnown\x12\x1a\n" +
 	"\arollout\x18d \x01(\bH\x00R\arollout\x12>\n" +
 	"\bservices\x18\x02 \x01(\v2 .meridian.v1.ListServicesRequestH\x00R\bservices\x125\n" +
 	"\x05moves\x18\x03 \x01(\v2\x1d.meridian.v1.ListMovesRequestH\x00R\x05moves\x122\n" +
@@ -2926,11 +3151,25 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06egress\x18\xb2\x05 \x01(\v2\x1e.meridian.v1.ListEgressRequestH\x00R\x06egress\x12E\n" +
 	"\regress_policy\x18\xb3\x05 \x01(\v2\x1d.meridian.request.EgressQueryH\x00R\fegressPolicyB\x06\n" +
 	"\x04kindB\t\n" +
-	"\a_tenant\"k\n" +
+	"\a_tenant\"\xa4\x01\n" +
 	"\vRevocations\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12'\n" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\x12!\n" +
-	"\fsettled_wall\x18\x03 \x01(\x03R\vsettledWall\";\n" +
+	"\fsettled_wall\x18\x03 \x01(\x03R\vsettledWall\x127\n" +
+	"\tuser_keys\x18\x04 \x01(\v2\x1a.meridian.request.UserKeysR\buserKeys\"\xc4\x01\n" +
+	"\bUserKeys\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tunchanged\x18\x02 \x01(\bR\tunchanged\x122\n" +
+	"\x04keys\x18\x03 \x03(\v2\x1e.meridian.request.UserKeys.KeyR\x04keys\x1aL\n" +
+	"\x03Key\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\tR\tpublicKey\"L\n" +
+	"\n" +
+	"AddUserKey\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
+	"\x03key\x18\x02 \x01(\v2\x14.meridian.v1.UserKeyR\x03key\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"\xc9\a\n" +
@@ -3054,7 +3293,7 @@ func file_internal_statemachine_registry_request_request_proto_rawDescGZIP() []b
 }
 
 var file_internal_statemachine_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_statemachine_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),                // 0: meridian.request.Response.Code
 	(*Command)(nil),                   // 1: meridian.request.Command
@@ -3069,125 +3308,135 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*Note)(nil),                      // 10: meridian.request.Note
 	(*Query)(nil),                     // 11: meridian.request.Query
 	(*Revocations)(nil),               // 12: meridian.request.Revocations
-	(*SurveyQuery)(nil),               // 13: meridian.request.SurveyQuery
-	(*Survey)(nil),                    // 14: meridian.request.Survey
-	(*WaitingMigration)(nil),          // 15: meridian.request.WaitingMigration
-	(*StuckMoves)(nil),                // 16: meridian.request.StuckMoves
-	(*Moving)(nil),                    // 17: meridian.request.Moving
-	(*Staged)(nil),                    // 18: meridian.request.Staged
-	(*Response)(nil),                  // 19: meridian.request.Response
-	(*OwnersQuery)(nil),               // 20: meridian.request.OwnersQuery
-	(*Owners)(nil),                    // 21: meridian.request.Owners
-	(*EgressRules)(nil),               // 22: meridian.request.EgressRules
-	(*SealedSecret)(nil),              // 23: meridian.request.SealedSecret
-	(*SetSecret)(nil),                 // 24: meridian.request.SetSecret
-	(*EgressRulesList)(nil),           // 25: meridian.request.EgressRulesList
-	(*EgressQuery)(nil),               // 26: meridian.request.EgressQuery
-	(*EgressPolicy)(nil),              // 27: meridian.request.EgressPolicy
-	nil,                               // 28: meridian.request.Survey.AckedEntry
-	nil,                               // 29: meridian.request.Survey.OwedEntry
-	(*v1.BackupRequest)(nil),          // 30: meridian.v1.BackupRequest
-	(*v1.WhereRequest)(nil),           // 31: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),          // 32: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),         // 33: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),          // 34: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),          // 35: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),           // 36: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),             // 37: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil),    // 38: meridian.v1.SetAutopilotRequest
-	(*v1.SetModuleBudgetRequest)(nil), // 39: meridian.v1.SetModuleBudgetRequest
-	(*v1.AddGroupRequest)(nil),        // 40: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),           // 41: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),     // 42: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),      // 43: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),                  // 44: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),     // 45: meridian.v1.RevokeTokenRequest
-	(*v1.CreateTenantRequest)(nil),    // 46: meridian.v1.CreateTenantRequest
-	(*v1.SetTenantRequest)(nil),       // 47: meridian.v1.SetTenantRequest
-	(*v1.DeleteTenantRequest)(nil),    // 48: meridian.v1.DeleteTenantRequest
-	(*v1.SetAudienceRequest)(nil),     // 49: meridian.v1.SetAudienceRequest
-	(*v1.SetEgressRequest)(nil),       // 50: meridian.v1.SetEgressRequest
-	(*v1.OrderRequest)(nil),           // 51: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 52: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 53: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 54: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 55: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 56: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 57: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 58: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 59: meridian.v1.ListTenantsRequest
-	(*v1.ListEgressRequest)(nil),      // 60: meridian.v1.ListEgressRequest
-	(*v1.BackupStatus)(nil),           // 61: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 62: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 63: meridian.v1.Autopilot
+	(*UserKeys)(nil),                  // 13: meridian.request.UserKeys
+	(*AddUserKey)(nil),                // 14: meridian.request.AddUserKey
+	(*SurveyQuery)(nil),               // 15: meridian.request.SurveyQuery
+	(*Survey)(nil),                    // 16: meridian.request.Survey
+	(*WaitingMigration)(nil),          // 17: meridian.request.WaitingMigration
+	(*StuckMoves)(nil),                // 18: meridian.request.StuckMoves
+	(*Moving)(nil),                    // 19: meridian.request.Moving
+	(*Staged)(nil),                    // 20: meridian.request.Staged
+	(*Response)(nil),                  // 21: meridian.request.Response
+	(*OwnersQuery)(nil),               // 22: meridian.request.OwnersQuery
+	(*Owners)(nil),                    // 23: meridian.request.Owners
+	(*EgressRules)(nil),               // 24: meridian.request.EgressRules
+	(*SealedSecret)(nil),              // 25: meridian.request.SealedSecret
+	(*SetSecret)(nil),                 // 26: meridian.request.SetSecret
+	(*EgressRulesList)(nil),           // 27: meridian.request.EgressRulesList
+	(*EgressQuery)(nil),               // 28: meridian.request.EgressQuery
+	(*EgressPolicy)(nil),              // 29: meridian.request.EgressPolicy
+	(*UserKeys_Key)(nil),              // 30: meridian.request.UserKeys.Key
+	nil,                               // 31: meridian.request.Survey.AckedEntry
+	nil,                               // 32: meridian.request.Survey.OwedEntry
+	(*v1.BackupRequest)(nil),          // 33: meridian.v1.BackupRequest
+	(*v1.WhereRequest)(nil),           // 34: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),          // 35: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),         // 36: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),          // 37: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),          // 38: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),           // 39: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),             // 40: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil),    // 41: meridian.v1.SetAutopilotRequest
+	(*v1.SetModuleBudgetRequest)(nil), // 42: meridian.v1.SetModuleBudgetRequest
+	(*v1.AddGroupRequest)(nil),        // 43: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),           // 44: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),     // 45: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),      // 46: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),                  // 47: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),     // 48: meridian.v1.RevokeTokenRequest
+	(*v1.CreateTenantRequest)(nil),    // 49: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),       // 50: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil),    // 51: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),     // 52: meridian.v1.SetAudienceRequest
+	(*v1.RemoveUserKeyRequest)(nil),   // 53: meridian.v1.RemoveUserKeyRequest
+	(*v1.SetEgressRequest)(nil),       // 54: meridian.v1.SetEgressRequest
+	(*v1.OrderRequest)(nil),           // 55: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 56: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 57: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 58: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 59: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 60: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 61: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 62: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 63: meridian.v1.ListTenantsRequest
+	(*v1.ListEgressRequest)(nil),      // 64: meridian.v1.ListEgressRequest
+	(*v1.UserKey)(nil),                // 65: meridian.v1.UserKey
+	(*v1.BackupStatus)(nil),           // 66: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 67: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 68: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	8,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
-	30, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
-	31, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	32, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	33, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	34, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	33, // 1: meridian.request.Command.backup:type_name -> meridian.v1.BackupRequest
+	34, // 2: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	35, // 3: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	36, // 4: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	37, // 5: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 6: meridian.request.Command.order:type_name -> meridian.request.Order
-	35, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	36, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	37, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	38, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	39, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
-	40, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	41, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	42, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	43, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	44, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	45, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	38, // 7: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	39, // 8: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	40, // 9: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	41, // 10: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	42, // 11: meridian.request.Command.set_module_budget:type_name -> meridian.v1.SetModuleBudgetRequest
+	43, // 12: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	44, // 13: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	45, // 14: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	46, // 15: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	47, // 16: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	48, // 17: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	10, // 18: meridian.request.Command.note:type_name -> meridian.request.Note
 	6,  // 19: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	46, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
-	47, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
-	48, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
-	49, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
-	50, // 24: meridian.request.Command.set_egress:type_name -> meridian.v1.SetEgressRequest
-	24, // 25: meridian.request.Command.set_secret:type_name -> meridian.request.SetSecret
-	51, // 26: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	5,  // 27: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	3,  // 28: meridian.request.Order.slow:type_name -> meridian.request.Slowness
-	7,  // 29: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	52, // 30: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	53, // 31: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	53, // 32: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	53, // 33: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	54, // 34: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	55, // 35: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 36: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	56, // 37: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	57, // 38: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	58, // 39: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	13, // 40: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	59, // 41: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	20, // 42: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	60, // 43: meridian.request.Query.egress:type_name -> meridian.v1.ListEgressRequest
-	26, // 44: meridian.request.Query.egress_policy:type_name -> meridian.request.EgressQuery
-	61, // 45: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	62, // 46: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	63, // 47: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	28, // 48: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
-	29, // 49: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
-	4,  // 50: meridian.request.Survey.trials:type_name -> meridian.request.Trial
-	3,  // 51: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
-	17, // 52: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	16, // 53: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	15, // 54: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
-	18, // 55: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 56: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	23, // 57: meridian.request.EgressRules.secrets:type_name -> meridian.request.SealedSecret
-	23, // 58: meridian.request.SetSecret.secret:type_name -> meridian.request.SealedSecret
-	22, // 59: meridian.request.EgressRulesList.tenants:type_name -> meridian.request.EgressRules
-	22, // 60: meridian.request.EgressPolicy.rules:type_name -> meridian.request.EgressRules
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	49, // 20: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	50, // 21: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	51, // 22: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	52, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	14, // 24: meridian.request.Command.add_user_key:type_name -> meridian.request.AddUserKey
+	53, // 25: meridian.request.Command.remove_user_key:type_name -> meridian.v1.RemoveUserKeyRequest
+	54, // 26: meridian.request.Command.set_egress:type_name -> meridian.v1.SetEgressRequest
+	26, // 27: meridian.request.Command.set_secret:type_name -> meridian.request.SetSecret
+	55, // 28: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	5,  // 29: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	3,  // 30: meridian.request.Order.slow:type_name -> meridian.request.Slowness
+	7,  // 31: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	56, // 32: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	57, // 33: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	57, // 34: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	57, // 35: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	58, // 36: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	59, // 37: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 38: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	60, // 39: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	61, // 40: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	62, // 41: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	15, // 42: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	63, // 43: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	22, // 44: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	64, // 45: meridian.request.Query.egress:type_name -> meridian.v1.ListEgressRequest
+	28, // 46: meridian.request.Query.egress_policy:type_name -> meridian.request.EgressQuery
+	13, // 47: meridian.request.Revocations.user_keys:type_name -> meridian.request.UserKeys
+	30, // 48: meridian.request.UserKeys.keys:type_name -> meridian.request.UserKeys.Key
+	65, // 49: meridian.request.AddUserKey.key:type_name -> meridian.v1.UserKey
+	66, // 50: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	67, // 51: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	68, // 52: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	31, // 53: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
+	32, // 54: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
+	4,  // 55: meridian.request.Survey.trials:type_name -> meridian.request.Trial
+	3,  // 56: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
+	19, // 57: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	18, // 58: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	17, // 59: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	20, // 60: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 61: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	25, // 62: meridian.request.EgressRules.secrets:type_name -> meridian.request.SealedSecret
+	25, // 63: meridian.request.SetSecret.secret:type_name -> meridian.request.SealedSecret
+	24, // 64: meridian.request.EgressRulesList.tenants:type_name -> meridian.request.EgressRules
+	24, // 65: meridian.request.EgressPolicy.rules:type_name -> meridian.request.EgressRules
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -3222,6 +3471,8 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_SetTenant)(nil),
 		(*Command_DeleteTenant)(nil),
 		(*Command_SetAudience)(nil),
+		(*Command_AddUserKey)(nil),
+		(*Command_RemoveUserKey)(nil),
 		(*Command_SetEgress)(nil),
 		(*Command_SetSecret)(nil),
 		(*Command_ResumeEgress)(nil),
@@ -3254,7 +3505,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_request_request_proto_rawDesc), len(file_internal_statemachine_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
