@@ -26,7 +26,9 @@ type sharer struct {
 // retellRatio is how many times as large or as small as the registry thinks a share must be, for it to be told again.
 const retellRatio = 1.1
 
-func (r *Replica) measureRoom() { r.account.Measure(r.world.Elapsed(), world.SpareClock(r.world)) }
+func (r *Replica) measureRoom() {
+	r.account.Measure(r.world.Elapsed(), world.BetweenEntries(r.world), func() float64 { return world.IdleCores(r.world) })
+}
 
 func (r *Replica) working() bool {
 	_, used := r.account.Room(r.world.Elapsed())
@@ -80,7 +82,7 @@ func (l *leader) reviewShare() {
 		in.Room = room
 	}
 	s.governor.Step(now, in)
-	share := s.governor.ForMoves(now, own)
+	share := s.governor.ForMoves(now, r.account.RoomInLog())
 	if !in.Moving {
 		s.told, s.due = 0, false
 	} else if share > s.told*retellRatio || share < s.told/retellRatio || share == 1 && s.told != 1 {

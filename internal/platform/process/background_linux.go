@@ -17,8 +17,8 @@ const backgroundSlice = 20 * time.Millisecond
 // at once. It keeps its full share of a busy CPU: a copy is needed most when the machine is full, and a starved thread
 // would hold up the garbage collector, and with that all others. See journal/background-threads.md.
 func RunInBackground() {
-	if runtime.GOMAXPROCS(0) == 1 {
-		return // only one thread runs at a time, and changing between threads has a cost
+	if runtime.GOMAXPROCS(0) <= fewCores {
+		return // it gives turns instead, each of which would cost two changes of thread
 	}
 	runtime.LockOSThread()
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {

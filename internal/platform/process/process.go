@@ -51,6 +51,8 @@ type World struct {
 	mu    sync.Mutex
 	lanes []*lane
 
+	idle idleMeter
+
 	// These belong to the lane that spreads its work.
 	spreads     chan *spread
 	parallelism int

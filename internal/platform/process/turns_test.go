@@ -1,12 +1,15 @@
 package process
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
+
+const ms = time.Millisecond
 
 func TestBackgroundWorkWaitsForIdleTimeButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -51,6 +54,7 @@ func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const workers, stints = 4, 200
 			turns := newTurns(c.cores)
+			turns.collecting = func() bool { return c.cores == 2 } // which takes the second
 			turns.compute(1)
 			var all sync.WaitGroup
 			for range workers {
@@ -67,6 +71,38 @@ func TestAllBackgroundWorkTogetherHasOneShareOfAFullCore(t *testing.T) {
 				t.Errorf("%s: they took %v in all, want %v", c.name, turns.now(), want)
 			}
 		})
+	}
+}
+
+func TestBackgroundWorkHasTheSecondCoreDuringAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, crowded := newTurns(2), false
+		turns.collecting, turns.crowded = func() bool { return false }, func() bool { return crowded }
+		turns.compute(1)
+		if turns.await(func() { time.Sleep(ms) }); turns.now() != ms {
+			t.Errorf("it waited for %v, of which others took 1 ms", turns.now())
+		}
+		if time.Sleep(ms); turns.stintIsOver() {
+			t.Error("it pauses though nobody wants its processor")
+		}
+		crowded = true
+		if time.Sleep(ms); !turns.stintIsOver() {
+			t.Error("it keeps the last processor")
+		}
+		if spare := turns.spareClock(); spare != 2*ms {
+			t.Errorf("it has worked for 2 ms, and is charged %v", spare)
+		}
+	})
+}
+
+func TestIdleCoresAreThoseThatMachineAndProcessBothLeave(t *testing.T) {
+	for _, c := range []struct {
+		times cpuTimes
+		want  float64
+	}{{cpuTimes{idle: 50 * ms, own: 70 * ms}, 0.5}, {cpuTimes{idle: 3000 * ms, own: 170 * ms}, 0.3}, {cpuTimes{}, 0}} {
+		if got := new(idleMeter).look(100*ms, c.times, 2); math.Abs(got-c.want) > 0.01 {
+			t.Errorf("%+v: %.2f are idle", c, got)
+		}
 	}
 }
 

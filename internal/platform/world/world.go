@@ -112,6 +112,22 @@ func SpareClock(w World) time.Duration {
 	return w.Elapsed()
 }
 
+// BetweenEntries is a clock that stands still while entries are applied, in a world with so few cores that this matters.
+func BetweenEntries(w World) time.Duration {
+	if w, ok := w.(interface{ BetweenEntries() time.Duration }); ok {
+		return w.BetweenEntries()
+	}
+	return w.Elapsed()
+}
+
+// IdleCores returns how many were idle on average since the last call, or 0 if background work can't run beside an entry. Only one lane may ask.
+func IdleCores(w World) float64 {
+	if w, ok := w.(interface{ IdleCores() float64 }); ok {
+		return w.IdleCores()
+	}
+	return 0
+}
+
 // Release says that nothing refers to a frame any more which has come on the channel grid.Bulk. Calling it is optional.
 func Release(w World, frame []byte) {
 	if w, ok := w.(interface{ Release([]byte) }); ok {

@@ -2,8 +2,8 @@
 //
 // Calls come first. The rest gets a share of the time, which two small types decide:
 //
-//   - Each replica has an Account, to which its work outside the log is charged. Its share is the time that entries leave
-//     its cores idle, less a margin, and no more than the group's.
+//   - Each replica has an Account, to which its work outside the log is charged. Its share is the time between entries, less a margin,
+//     or more while a second core stays idle. It is no more than the group's.
 //   - The leader's Governor sets the group's share, by the idle time of a majority and by how long entries take. That also shows
 //     a full disk or link. The share rides in the entries. It also tells the registry how many moves to run, which paces their work in the log.
 //
@@ -36,8 +36,12 @@ const (
 	pressingFloor = 0.5
 	// margin is the part of their time that is left to entries once more, since calls come in bursts.
 	margin = 0.15
+	// idleMargin is how many cores work beside the entries leaves idle.
+	idleMargin = 0.2
 	// roomIntervals is over about how many intervals a replica's room is averaged.
 	roomIntervals = 2
+	// besideIntervals is the same for idle cores, which the kernel counts coarsely.
+	besideIntervals = 4
 	// After staleIntervals a figure says nothing any more. That is also the longest that any work waits.
 	staleIntervals = 10
 	// burstShare is the part of an interval, one in this many, that work may make up for after a pause.
@@ -61,12 +65,14 @@ type Account struct {
 	byFloor   [Classes]time.Duration // counts only its own
 	group     Grant
 	grantedAt time.Duration
-	room      float64
+	between   float64 // the share of the time between entries, less the margin
+	beside    float64 // the share that idle cores allow
 	workedAt  time.Duration
+	chargedTo time.Duration // by the clock of Charge
 
-	measuredAt time.Duration
-	spareClock time.Duration // then
-	chargedTo  time.Duration // by that clock
+	measuredAt   time.Duration
+	betweenClock time.Duration // then
+	worked       time.Duration // since
 }
 
 // A Grant is what a leader says in each entry.
@@ -78,7 +84,7 @@ type Grant struct {
 var unlimited = Grant{Share: 1}
 
 // NewAccount returns one that limits nothing until it is told more.
-func NewAccount(l *limits.Budget) *Account { return &Account{limits: l, group: unlimited, room: 1} }
+func NewAccount(l *limits.Budget) *Account { return &Account{limits: l, group: unlimited, between: 1} }
 
 func (a *Account) stale() time.Duration { return staleIntervals * a.limits.Interval.Get() }
 
@@ -104,27 +110,45 @@ func (a *Account) Overloaded(now time.Duration) bool {
 	return a.grant(now).Overloaded
 }
 
-// Measure is given, at each tick, a clock that stands still while entries keep other work from the replica's cores.
+// Measure is given, at each tick, a clock that stands still while entries are applied, and world.IdleCores.
 //
-// The CPUs' idle time would say less. A group with few calls spends it on many small entries, which cost nothing to give up.
-func (a *Account) Measure(now, spareClock time.Duration) {
+// Idle cores alone would say too little: a group with few calls spends them on many small entries, which cost nothing to give up.
+// Beside entries, work may have what it has just had, and what was still idle. So its share settles where only the margin is idle,
+// however much of its cost no lane sees, and however much of a lane's time is a wait for a CPU.
+func (a *Account) Measure(now, betweenClock time.Duration, idleCores func() float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	passed := now - a.measuredAt
 	if !a.limits.Interval.Reached(passed) {
 		return
 	}
-	busy := 1 - float64(spareClock-a.spareClock)/float64(passed)
-	room := 1 - busy*(1+margin)
-	a.room = min(max(a.room+(room-a.room)/roomIntervals, Floor), 1)
-	a.measuredAt, a.spareClock = now, spareClock
+	approach := func(share *float64, to, intervals float64) { *share = min(max(*share+(to-*share)/intervals, Floor), 1) }
+	busy := 1 - float64(betweenClock-a.betweenClock)/float64(passed)
+	approach(&a.between, 1-busy*(1+margin), roomIntervals)
+	if a.used(now) && a.between < 1 { // asking has a cost
+		approach(&a.beside, float64(a.worked)/float64(passed)+idleCores()-idleMargin, besideIntervals)
+	} else {
+		a.beside = 0
+	}
+	a.measuredAt, a.betweenClock, a.worked = now, betweenClock, 0
+}
+
+func (a *Account) used(now time.Duration) bool { return a.workedAt != 0 && now-a.workedAt <= a.stale() }
+
+func (a *Account) room() float64 { return max(a.between, a.beside) }
+
+// RoomInLog returns the share that entries leave of their own lane, which no other core can add to.
+func (a *Account) RoomInLog() float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.between
 }
 
 // Room returns the share that this replica's calls leave, and whether any work has lately been charged.
 func (a *Account) Room(now time.Duration) (share float64, used bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.room, a.workedAt != 0 && now-a.workedAt <= a.stale()
+	return a.room(), a.used(now)
 }
 
 // Share returns the share that work now has here.
@@ -135,10 +159,10 @@ func (a *Account) Share(now time.Duration) float64 {
 }
 
 func (a *Account) share(now time.Duration) float64 {
-	return max(min(a.room, a.grant(now).Share), Floor)
+	return max(min(a.room(), a.grant(now).Share), Floor)
 }
 
-// Charge takes some work that has just ended, by the clock of Measure. Lanes that run side by side mostly wait for each other,
+// Charge takes some work that has just ended, by world.SpareClock. Lanes that run side by side mostly wait for each other,
 // so no time is charged twice.
 func (a *Account) Charge(now time.Duration, c Class, began, ended time.Duration) {
 	a.mu.Lock()
@@ -157,7 +181,7 @@ func (a *Account) Reserve(now time.Duration, c Class, bytes int64) {
 }
 
 func (a *Account) putOff(now, began time.Duration, c Class, work time.Duration) {
-	a.workedAt = now
+	a.workedAt, a.worked = now, a.worked+work
 	earliest, latest := began-a.limits.Interval.Get()/burstShare, now+a.stale()
 	later := func(due *time.Duration, share float64) {
 		*due = min(max(*due, earliest)+time.Duration(float64(work)/share), latest)
@@ -169,6 +193,18 @@ func (a *Account) putOff(now, began time.Duration, c Class, work time.Duration) 
 			later(&a.byShare[lower], share)
 		}
 	}
+}
+
+// Rest returns how long one who asks for pieces of work should leave between them, now that one has been charged. That is never less
+// than the piece's own due. Otherwise a sender that is level would be asked for a whole window at once, and then for nothing for too long.
+func (a *Account) Rest(now time.Duration, c Class, took time.Duration) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	rest := max(min(a.byShare[c], a.byFloor[c])-now, 0)
+	if share := max(a.share(now), c.floor()); share < 1 {
+		rest = max(rest, min(time.Duration(float64(took)/share), a.stale()))
+	}
+	return rest
 }
 
 // DueAt returns when a class may next work.

@@ -25,7 +25,7 @@ func work(calls, granted float64, classes ...Class) (shares [Classes]float64) {
 				shares[c] += float64(ms) / float64(span)
 			}
 		}
-		a.Measure(now, spare)
+		a.Measure(now, spare, func() float64 { return 0 })
 	}
 	return shares
 }
@@ -38,6 +38,44 @@ func TestWorkHasTheIdleTimeLessAMargin(t *testing.T) {
 	} {
 		if got := work(c.calls, c.granted, Order)[Order]; !near(got, c.want) {
 			t.Errorf("%+v: it had %.3f", c, got)
+		}
+	}
+}
+
+// On machines of two cores, copies once had only the time between entries, and took a tenth of what was idle.
+func TestWorkBesideEntriesLeavesOnlyTheMarginIdle(t *testing.T) {
+	for _, c := range []struct{ idle, cost, want float64 }{ // cost is the cores that a lane's whole time takes
+		{0.8, 1, 0.6}, {0.8, 2, 0.3}, {0.5, 0.5, 0.6}, {1.5, 1, 1}, {0.1, 1, 0.08},
+	} {
+		const span = 20 * time.Second
+		a := NewAccount(&limits.Default().Budget)
+		var worked, looked, lookedAt time.Duration
+		for now := ms; now < span; now += ms {
+			if a.DueAt(Order) < now {
+				a.Charge(now, Order, worked, worked+ms)
+				worked += ms
+			}
+			a.Measure(now, now/5, func() float64 {
+				used := c.cost * float64(worked-looked) / float64(now-lookedAt)
+				looked, lookedAt = worked, now
+				return max(c.idle-used, 0)
+			})
+		}
+		if got := float64(worked) / float64(span); !near(got, c.want) || !near(a.RoomInLog(), 0.08) {
+			t.Errorf("%+v: it had %.3f, and the log has %.3f", c, got, a.RoomInLog())
+		}
+	}
+}
+
+func TestASenderThatIsLevelStillSpacesItsPages(t *testing.T) {
+	for _, c := range []struct {
+		share float64
+		want  time.Duration
+	}{{0.25, 4 * ms}, {1, 0}} {
+		a := NewAccount(&limits.Default().Budget)
+		a.Granted(time.Hour, Grant{Share: c.share})
+		if a.Charge(time.Hour, Order, 0, ms); a.Rest(time.Hour, Order, ms) != c.want {
+			t.Errorf("%+v: the rest is %v", c, a.Rest(time.Hour, Order, ms))
 		}
 	}
 }

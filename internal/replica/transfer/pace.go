@@ -127,10 +127,10 @@ func (s *Server) charge(class budget.Class, began time.Duration, p *page) {
 	if p.verdict != served {
 		return
 	}
-	now := s.World.Elapsed()
-	s.Budget.Charge(now, class, began, world.SpareClock(s.World))
+	now, ended := s.World.Elapsed(), world.SpareClock(s.World)
+	s.Budget.Charge(now, class, began, ended)
 	s.Budget.Reserve(now, class, int64(len(p.Pairs)))
-	p.rest, p.overloaded = max(s.Budget.DueAt(class)-now, 0), s.Budget.Overloaded(now)
+	p.rest, p.overloaded = s.Budget.Rest(now, class, ended-began), s.Budget.Overloaded(now)
 }
 
 // nextFetchAt returns when a copy may ask for another page.
