@@ -122,6 +122,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [cold-modules](cold-modules.md): where that cost lies, and what layout, prefetching, the order of turns and longer entries each took off it.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.
 - [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
+- [pushes](pushes.md): events among a service's keys, ids that survive going back, and one question for each group.
 - [queries](queries.md): reads that one replica answers, and a read index that needs no leader.
 - [requests-to-the-outside](requests-to-the-outside.md): a request as a call, who may send it, and where the rules and secrets are kept.
 - [classes](classes.md): millions of instances in a few services: their keys, their sessions, their turns and their migrations.

@@ -22,7 +22,7 @@ func (c *Context) Key() string {
 	return ""
 }
 
-// Destroy erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Its calls still run.
+// Destroy erases this instance of a class: its keys, topics and timers, and the handlers of its calls' outcomes. Its calls still run.
 // Replies that it has deferred so far end with NoReply, unless this handler gives them. The key can be used again at once,
 // so what the handler does after Destroy begins a new instance. In a plain service it ends the handler, with no effect.
 func (c *Context) Destroy() { c.host.Destroy() }
@@ -149,3 +149,8 @@ func (c *Context) SetTimer(name string, at int64, method string, body []byte) {
 
 // CancelTimer removes the named timer, if it is set.
 func (c *Context) CancelTimer(name string) { c.host.CancelTimer(name) }
+
+// Publish adds an event to one of the service's topics, to which clients can subscribe. They get it once this handler has succeeded.
+// A topic exists from its first event, and is named with up to 128 letters, digits and . _ - : only. A longer name, or a body
+// of over 64 KiB, fails with ErrTooLarge.
+func (c *Context) Publish(topic string, body []byte) error { return c.host.Publish(topic, body) }

@@ -251,6 +251,8 @@ func (host) Defer() uint64                { return hostDefer() }
 func (host) CancelTimer(name string)      { hostCancelTimer(name) }
 func (host) Destroy()                     { hostDestroy() }
 
+func (host) Publish(topic string, body []byte) error { return refusals[hostPublish(topic, text(body))] }
+
 func (host) Call(address, method string, body []byte, onOutcome string, context []byte) error {
 	return refusals[hostCall(address, method, text(body), onOutcome, text(context))]
 }
@@ -356,3 +358,7 @@ func hostCancelTimer(name string)
 
 //go:wasmimport meridian1 destroy
 func hostDestroy()
+
+//go:wasmimport meridian1 publish
+//go:noescape
+func hostPublish(topic, body string) uint32

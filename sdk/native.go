@@ -31,6 +31,7 @@ type Host interface {
 	SetTimer(name string, at int64, method string, body []byte)
 	CancelTimer(name string)
 	Destroy()
+	Publish(topic string, body []byte) error
 	Fetch(r Request, onOutcome string, context []byte) error
 	Response() Response
 }

@@ -94,6 +94,8 @@ const smallBodyBytes = 1024; // take no longer than a request with none
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
+const joinMs = 5000; // for a gateway to find a topic
+const streamSilenceMs = 25_000; // it sends a heartbeat every 10 s
 
 // A browser or a proxy may send a request again, and show only the second answer.
 // So after any refusal but these, an unseen request for the same call may have been accepted.
@@ -155,6 +157,37 @@ export class Client {
   /** Is `query` for a reply in UTF-8. */
   async queryText(address: string, method: string, body?: string | Uint8Array): Promise<string> {
     return decode(await this.query(address, method, body));
+  }
+
+  /**
+   * Follows a topic from the event after the one with an id, or from now, or with "0" from the oldest that is kept. Once it has returned,
+   * `for await` gives each event once and in order, or a gap. Both throw a CallError if it is refused, or no gateway serves it for timeoutMs.
+   */
+  async subscribe(address: string, topic: string, after = ""): Promise<Subscription> {
+    const path = pathOf([address, topic]);
+    return new Subscription(after, (from, closed) => this.openStream(path, from, closed)).open();
+  }
+
+  private async openStream(path: string, after: string, closed: AbortSignal): Promise<Stream> {
+    for (let attempt = 0, wait = waitOf(this.options.timeoutMs ?? 30_000); ; attempt++) {
+      const token = this.tokenFor(wait), secret = await this.secretOf(token, wait);
+      if (typeof secret !== "string") throw failure(secret);
+      const gateway = this.gateway, stream = new Stream(closed);
+      let problem: Problem;
+      try {
+        const headers = { Authorization: `Bearer ${secret}`, "Meridian-Timeout": `${joinMs}` };
+        const refusal = await stream.open(`${this.gateways[gateway]}/v1/subscribe/${path}?after=${encodeURIComponent(after)}`, headers);
+        if (!refusal) return stream;
+        problem = refusal;
+      } catch (error) {
+        if (wait.unwilling.size > 0) wait.unwilling.add(gateway);
+        problem = { kind: "refusal", code: "unavailable", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true };
+      }
+      stream.close();
+      if (problem.code === "unauthenticated") problem.retryable = this.renews(token, wait) || wait.unwilling.add(gateway).size < this.gateways.length;
+      if (problem.retryable && !closed.aborted) this.gateway = (gateway + 1) % this.gateways.length;
+      if (!problem.retryable || closed.aborted || !(await pause(attempt, wait))) throw failure(problem);
+    }
   }
 
   private flowTo(address: string): Flow {
@@ -360,18 +393,22 @@ export class Client {
     return true;
   }
 
-  private async post(flow: Flow, request: Attempt, attempt: number, wait: Wait): Promise<Answer> {
-    const { end, answered, unwilling } = wait, token = this.tokenFor(wait), patience = new Watch(longestAttemptMs, end);
-    let secret: string;
+  private async secretOf(token: Token, { end }: Wait): Promise<string | Problem> {
+    const patience = new Watch(longestAttemptMs, end);
     try {
-      secret = await Promise.race([token, patience.late]);
+      return await Promise.race([token, patience.late]);
     } catch (error) {
       if (this.token === token) this.token = undefined;
       const detail = `There is no token: ${patience.signal.aborted ? "its function has not answered in time" : error}`;
-      return { problem: { kind: "refusal", code: "unauthenticated", detail, retryable: false } };
+      return { kind: "refusal", code: "unauthenticated", detail, retryable: false };
     } finally {
       patience.stop();
     }
+  }
+
+  private async post(flow: Flow, request: Attempt, attempt: number, wait: Wait): Promise<Answer> {
+    const { end, answered, unwilling } = wait, token = this.tokenFor(wait), secret = await this.secretOf(token, wait);
+    if (typeof secret !== "string") return { problem: secret };
     // Any gateway may fall silent, and must leave time to go back to one that is not. It leaves more if it has yet to answer, and another has.
     const gateway = this.gateway, left = end - performance.now();
     const share = answered.size > 0 && !answered.has(gateway) ? left / 4 : Math.max(left / 2, Math.min(left, firstAttemptMs));
@@ -417,6 +454,116 @@ export class Client {
     const stays = answer.held && timeout < longestAttemptMs && end - performance.now() > 4 * timeout;
     if ((kind === "outcome_unknown" && retryable && !stays) || code === "unavailable" || code === "unauthenticated") this.gateway = (gateway + 1) % this.gateways.length;
     return answer;
+  }
+}
+
+/** A Published is an event, or else a gap: events have been missed, and the body is empty. */
+export interface Published {
+  id: string;
+  gap: boolean;
+  body: Uint8Array;
+  /** The body as UTF-8. */
+  text: string;
+}
+
+/** A Subscription gives a topic's events. It connects again whenever its stream ends. Wait for one event before you ask for the next. */
+export class Subscription implements AsyncIterableIterator<Published> {
+  private readonly closing = new AbortController();
+  private stream?: Stream;
+
+  constructor(
+    /** The id from which another subscription would go on. */
+    public lastId: string,
+    private readonly connect: (after: string, closed: AbortSignal) => Promise<Stream>,
+  ) {}
+
+  /** Is called by Client.subscribe. */
+  async open(): Promise<this> {
+    this.stream = await this.connect(this.lastId, this.closing.signal);
+    this.lastId = this.stream.position ?? this.lastId;
+    return this;
+  }
+
+  async next(): Promise<IteratorResult<Published, undefined>> {
+    while (!this.closing.signal.aborted) {
+      const { id, event, data } = (await this.stream!.read().catch(() => undefined)) ?? { event: "end" };
+      if (event === "end") { // if its reason lasts, the next gateway gives it too
+        this.stream!.close();
+        await pause(2, waitOf(Infinity));
+        await this.open().catch((error) => { if (!this.closing.signal.aborted) throw error; });
+      } else if (id !== undefined && data !== undefined) {
+        const gap = event === "gap", text = gap ? "" : data;
+        const body = event === "base64" ? Uint8Array.from(atob(data), (c) => c.charCodeAt(0)) : new TextEncoder().encode(text);
+        return { done: false, value: { id: (this.lastId = id), gap, body, text: event === "base64" ? decode(body) : text } };
+      }
+    }
+    return { done: true, value: undefined };
+  }
+
+  close() {
+    this.closing.abort();
+  }
+
+  async return(): Promise<IteratorResult<Published, undefined>> {
+    this.close();
+    return { done: true, value: undefined };
+  }
+
+  [Symbol.asyncIterator]() {
+    return this;
+  }
+}
+
+/** A Stream is one response of server-sent events. */
+class Stream {
+  position?: string; // that it has named at its beginning
+  private readonly abort = new AbortController();
+  private readonly decoder = new TextDecoder();
+  private reader?: ReadableStreamDefaultReader<Uint8Array>;
+  private unread = "";
+
+  constructor(private readonly closed: AbortSignal) {
+    closed.addEventListener("abort", this.close);
+    if (closed.aborted) this.close();
+  }
+
+  readonly close = () => {
+    this.closed.removeEventListener("abort", this.close);
+    this.reader?.cancel().catch(() => {}); // Node's fetch can lose its signal once it has returned
+    this.abort.abort();
+  };
+
+  /** Returns a gateway's refusal, if there is one. */
+  async open(url: string, headers: HeadersInit): Promise<Problem | undefined> {
+    const response = await this.within(joinMs + answerMs, fetch(url, { headers, redirect: "manual", cache: "no-store", signal: this.abort.signal }));
+    if (response.ok && response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
+      this.reader = response.body!.getReader();
+      this.position = (await this.read()).id;
+      return;
+    }
+    const problem = await this.within(answerMs, response.json());
+    if (!["reject", "refusal"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
+    return problem;
+  }
+
+  /** Returns the fields of the next whole block. */
+  async read(): Promise<{ id?: string; event?: string; data?: string }> {
+    let end: number;
+    while ((end = this.unread.indexOf("\n\n")) < 0) {
+      const part = await this.within(streamSilenceMs, this.reader!.read());
+      if (part.done) throw new Error("its stream has ended");
+      this.unread += this.decoder.decode(part.value, { stream: true });
+    }
+    const lines = this.unread.slice(0, end).split("\n");
+    this.unread = this.unread.slice(end + 2);
+    const values = (name: string) => lines.filter((line) => line.startsWith(`${name}: `)).map((line) => line.slice(name.length + 2));
+    const data = values("data");
+    return { id: values("id")[0], event: values("event")[0], data: data.length > 0 ? data.join("\n") : undefined };
+  }
+
+  private within<T>(ms: number, work: Promise<T>): Promise<T> {
+    const timer = setTimeout(this.close, ms);
+    return work.finally(() => clearTimeout(timer));
   }
 }
 

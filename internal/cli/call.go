@@ -96,12 +96,19 @@ func callBody(stdin io.Reader, args []string) ([]byte, error) {
 	return body, err
 }
 
-func (r *remote) send(ctx context.Context, noun string, send sender, address, method string, body []byte) (client.Reply, error) {
-	// The client would wait for a grid that isn't running to come back, which a person doesn't want.
+// probe fails if no gateway answers. The client would wait for a grid that isn't running to come back, which a person doesn't want.
+func (r *remote) probe(ctx context.Context) error {
 	if probe, err := client.Dial(ctx, r.config); err == nil {
 		probe.Close()
 	} else if _, answered := errors.AsType[*client.Error](err); !answered {
-		return client.Reply{}, r.explain(err)
+		return r.explain(err)
+	}
+	return nil
+}
+
+func (r *remote) send(ctx context.Context, noun string, send sender, address, method string, body []byte) (client.Reply, error) {
+	if err := r.probe(ctx); err != nil {
+		return client.Reply{}, err
 	}
 	said := make(chan struct{})
 	slow := time.AfterFunc(slowCall, func() {

@@ -33,7 +33,7 @@ func sections() []section {
 			// node
 		}},
 		{"Services:", []*cobra.Command{
-			newCommand(), deployCommand(), upgradeCommand(), deleteCommand(), callCommand(), queryCommand(), logsCommand(), inspectCommand(), abandonCommand(),
+			newCommand(), deployCommand(), upgradeCommand(), deleteCommand(), callCommand(), queryCommand(), listenCommand(), logsCommand(), inspectCommand(), abandonCommand(),
 			whereCommand(), servicesCommand(), exportCommand(), importCommand(), openCommand(), closeCommand(),
 		}},
 		{"Watch:", []*cobra.Command{

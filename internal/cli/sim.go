@@ -37,6 +37,7 @@ handlers may trap or take long.
 In a rollout seed the grid also switches to other builds, and faults strike at
 the steps of that. In a class seed the instances of a class are called, moved,
 migrated and destroyed. In an egress seed services send requests to a simulated web.
+In a topic seed they publish events, and listeners follow those.
 
 From seed 1000000000 on, in every kind, the groups differ in size.`,
 		Example: `  meridian sim --seeds 1000 --coverage
@@ -75,7 +76,10 @@ From seed 1000000000 on, in every kind, the groups differ in size.`,
 	// Gains requests to the outside under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary
 	// ones, after any change to the host, to a leader's output or to package egress. See journal/requests-to-the-outside.md.
 	f.BoolVar(&sweep.Egress, "egress", false, "run seeds in which services also send requests to the outside")
-	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts", "classes", "egress")
+	// Gains events and their listeners under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary
+	// ones, after any change to the host, to queries or to package fanout. See journal/pushes.md.
+	f.BoolVar(&sweep.Topics, "topics", false, "run seeds in which services also publish events")
+	cmd.MarkFlagsMutuallyExclusive("wide", "rollouts", "classes", "egress", "topics")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
 	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
@@ -139,6 +143,8 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 			kind = " --classes"
 		} else if sweep.Egress {
 			kind = " --egress"
+		} else if sweep.Topics {
+			kind = " --topics"
 		} else if sweep.Rollouts {
 			kind = " --rollouts"
 		}

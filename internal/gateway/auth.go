@@ -62,8 +62,9 @@ type bearer struct {
 
 	sessionSubject uint32 // see grid.SessionID
 
-	calls    *atomic.Int64
-	lastSeen atomic.Int64 // in seconds since 1970
+	calls     *atomic.Int64
+	listeners atomic.Int64
+	lastSeen  atomic.Int64 // in seconds since 1970
 
 	// Only a user's token has these.
 	user   *user
@@ -210,7 +211,7 @@ func (bs *bearers) sweep(now time.Time) {
 			b.end(token.ErrRevoked)
 		case !now.Before(b.Expires):
 			b.end(token.ErrExpired)
-		case b.open.Load() > 0 || now.Sub(time.Unix(b.lastSeen.Load(), 0)) < bearerLife:
+		case b.open.Load() > 0 || b.listeners.Load() > 0 || now.Sub(time.Unix(b.lastSeen.Load(), 0)) < bearerLife:
 			continue
 		}
 		delete(bs.known, secret)

@@ -94,6 +94,11 @@ func (f *forwarder) attach(serving context.Context, server *http.Server) {
 			control.SetWriteDeadline(time.Time{})
 			visitorOf(r).release()
 			defer visitorOf(r).admit()()
+			if isSubscription(r) { // it would keep this process alive. Its client resumes, on another connection
+				ctx, cancel := context.WithTimeout(r.Context(), idleGrace)
+				defer cancel()
+				r = r.WithContext(ctx)
+			}
 			proxy.ServeHTTP(w, r)
 		}
 	})

@@ -30,8 +30,10 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/admin"
+	"meridian/internal/gateway/fanout"
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
+	"meridian/internal/protocol/events"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
@@ -42,6 +44,8 @@ import (
 type Config struct {
 	// Router must be the node of the process's world, for as long as the gateway runs.
 	Router *router.Router
+	// Fanout follows topics through that router.
+	Fanout *fanout.Hub
 	Key    token.Key
 	// Groups are those that the grid began with.
 	Groups []grid.GroupID
@@ -99,6 +103,7 @@ type Gateway struct {
 	unsent    atomic.Int64 // bytes that wait for all clients to read them
 	strangers strangers
 	forwarder forwarder
+	listeners *listeners
 
 	readyChecks atomic.Int64
 	lastReady   atomic.Pointer[time.Time]
@@ -113,13 +118,13 @@ func New(cfg Config) (*Gateway, error) {
 	if err := cfg.Key.Check(); err != nil {
 		return nil, err
 	}
-	if cfg.Router == nil || cfg.Check == nil || cfg.Sizes == nil {
-		return nil, errors.New("gateway.Config needs Router, Sizes and Check")
+	if cfg.Router == nil || cfg.Fanout == nil || cfg.Check == nil || cfg.Sizes == nil {
+		return nil, errors.New("gateway.Config needs Router, Fanout, Sizes and Check")
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg, strangers: newStrangers()}
+	g := &Gateway{cfg: cfg, strangers: newStrangers(), listeners: newListeners()}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Sizes: cfg.Sizes, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
@@ -161,6 +166,7 @@ func New(cfg Config) (*Gateway, error) {
 	loaded := g.tenants.origins.Load()
 	g.running.Go(func() { g.keepOrigins(loaded) })
 	g.running.Go(g.keepHouse)
+	g.running.Go(func() { g.listeners.run(g.ctx, g.metrics.stalledListeners.Inc) })
 	g.running.Go(func() { g.admin.Run(g.ctx) })
 	return g, nil
 }
@@ -192,7 +198,7 @@ func (g *Gateway) GiveNotice() {
 	}
 }
 
-// Shutdown lets HTTP requests finish until ctx ends, and then closes everything. Pipelines are closed at once,
+// Shutdown lets HTTP requests finish until ctx ends, and then closes everything. Pipelines and subscriptions are closed at once,
 // since their clients resend through another gateway.
 func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.stopping.Store(true)
@@ -230,11 +236,14 @@ func (g *Gateway) routes() http.Handler {
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
 	call := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveCall), callPath, http.MethodPost)
 	query := g.forBrowsers(g.guard(token.Call, plainWeight, g.serveQuery), queryPath, http.MethodGet, http.MethodPost)
+	subscribe := g.forBrowsers(g.guardSubscriptions(), events.Path, http.MethodGet)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isCall(r) {
 			call.ServeHTTP(w, r)
 		} else if isQuery(r) {
 			query.ServeHTTP(w, r)
+		} else if isSubscription(r) {
+			subscribe.ServeHTTP(w, r)
 		} else {
 			mux.ServeHTTP(w, r)
 		}

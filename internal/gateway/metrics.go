@@ -22,6 +22,9 @@ type metrics struct {
 	seconds       prometheus.Histogram
 	pipelines     prometheus.Gauge
 	revocationsAt prometheus.Gauge
+
+	subscriptions            [outcome.Codes]prometheus.Counter
+	events, stalledListeners prometheus.Counter
 }
 
 const prefix = "meridian_gateway_"
@@ -38,10 +41,12 @@ func newMetrics(g *Gateway) (*metrics, error) {
 
 	calls := add.NewCounterVec(counter("calls_total", "Calls that have ended, by how."), []string{"kind", "code"})
 	queries := add.NewCounterVec(counter("queries_total", "Queries that have ended, by how."), []string{"code"})
+	subscriptions := add.NewCounterVec(counter("subscriptions_total", "Subscriptions that have begun (replied) or been refused."), []string{"code"})
 	for i := range m.calls {
 		code := outcome.Code(i)
 		m.calls[i] = calls.WithLabelValues(string(code.Kind()), code.String())
 		m.queries[i] = queries.WithLabelValues(code.String())
+		m.subscriptions[i] = subscriptions.WithLabelValues(code.String())
 	}
 	m.denied = add.NewCounterVec(counter("denied_total", "Requests turned away for their token."), []string{"code"})
 	for _, code := range []outcome.Code{outcome.Unauthenticated, outcome.Forbidden, outcome.RateLimited} {
@@ -66,6 +71,14 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	add.NewGaugeFunc(gauge("user_tokens", "Tokens of tenants' users that are cached."), func() float64 { tokens, _ := users.size(); return float64(tokens) })
 	add.NewGaugeFunc(gauge("user_token_bytes", "The memory that they take."), func() float64 { _, bytes := users.size(); return float64(bytes) })
 	add.NewCounterFunc(counter("user_token_checks_total", "Signatures of users' tokens that were checked."), func() float64 { return float64(users.checks.Load()) })
+
+	topics := g.cfg.Fanout.Stats
+	add.NewGaugeFunc(gauge("listeners", "Open subscriptions."), g.listeners.len)
+	add.NewGaugeFunc(gauge("topics", "Topics that are followed for them."), func() float64 { return float64(topics().Topics) })
+	add.NewCounterFunc(counter("topic_reads_total", "Queries that have read those."), func() float64 { return float64(topics().Reads) })
+	m.events = add.NewCounter(counter("events_total", "Events sent, once for each listener."))
+	add.NewCounterFunc(counter("event_gaps_total", "Times that a listener was told of missed events."), func() float64 { return float64(topics().Gaps) })
+	m.stalledListeners = add.NewCounter(counter("stalled_listeners_total", "Subscriptions ended because their clients did not read."))
 
 	stats := g.cfg.Router.Stats
 	add.NewCounterFunc(counter("attempts_total", "Calls sent to groups, resends included."), func() float64 { return float64(stats().Attempts) })

@@ -150,6 +150,7 @@ type visitor struct {
 	idled       bool    // one of HTTP/2 is idle before its first request
 	busy, gone  bool
 	admitted    int // its open requests that have been let in
+	listening   int // the subscriptions among those
 
 	waiting, strange seat
 }
@@ -283,7 +284,7 @@ func (v *visitor) change(f func()) (unpaid bool) {
 		v.waiting.take(home, min(max(int(v.weight.Load()), leastWeight), mostWeight), maxNewcomers*leastWeight)
 	}
 
-	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed)
+	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed) && v.listening == 0
 	switch {
 	case !busy && v.payer != nil:
 		v.payer.addBusy(-1)
@@ -315,6 +316,12 @@ func (v *visitor) recognise(b *bearer, multiplexed bool) bool {
 func (v *visitor) admit() (leave func()) {
 	v.change(func() { v.admitted++ })
 	return func() { v.change(func() { v.admitted-- }) }
+}
+
+// listen notes a subscription. Each browser has a connection of its own, so while that lasts it counts among the listeners, and not as busy.
+func (v *visitor) listen() (leave func()) {
+	v.change(func() { v.listening++ })
+	return func() { v.change(func() { v.listening-- }) }
 }
 
 // reserve keeps a place in a token's lobby for a connection of HTTP/1, or else has the response say that it is the last.

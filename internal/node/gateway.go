@@ -15,6 +15,7 @@ import (
 	"meridian/internal/gateway/console"
 	"meridian/internal/gateway/egress"
 	"meridian/internal/gateway/egress/web"
+	"meridian/internal/gateway/fanout"
 	"meridian/internal/gateway/router"
 	"meridian/internal/identity/token"
 	"meridian/internal/identity/topology"
@@ -68,6 +69,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		Groups: len(config.Groups), Sizes: config.Sizes, Lease: lease, Timeline: n.timeline,
 		Keep: n.keptRetirees,
 	}, w)
+	config.Fanout = fanout.New(config.Router, w, nil)
 	outside := web.New(nil, nil)
 	defer outside.Close()
 	sender := egress.New(egress.Config{Router: config.Router, Client: outside, Sealer: egress.Sealer(config.Key)}, w)

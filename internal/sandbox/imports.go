@@ -26,6 +26,7 @@ var serviceImports = map[string]hostFunc{
 	"fetch":        {"iiiiiiii:i", (*instance).fetch},
 	"response":     {"ii:i", (*instance).response},
 	"destroy":      {":", (*instance).destroy},
+	"publish":      {"iiii:i", (*instance).publish},
 }
 
 // What imports return.
@@ -209,7 +210,7 @@ func (p *instance) next(args []uint64) {
 	// A bound may be one byte longer than a key, to name the key's successor.
 	from, to := p.limited(args, "a bound", MaxKey+1), p.limited(args[2:], "a bound", MaxKey+1)
 	key, value, ok := p.use(p.seekPrice(from, to), len(from)+len(to)).Next(from, to)
-	if p.scan.open = ok; !ok {
+	if p.scan.open = ok && len(key) <= MaxKey; !p.scan.open { // see Publisher
 		args[0] = notFound
 		return
 	}

@@ -33,7 +33,7 @@ func (g *Grid) DeployClass(name string, s sdk.Service) {
 	g.classes[name].Service = s
 }
 
-// Instances returns the keys of a class's instances that have stored something, in order.
+// Instances returns the keys of a class's instances that have stored or published something, in order.
 func (g *Grid) Instances(class string) (keys []string) {
 	for _, s := range g.instancesOf(g.classes[class]) {
 		keys = append(keys, strings.TrimPrefix(s.address, class+"@"))
@@ -43,7 +43,7 @@ func (g *Grid) Instances(class string) (keys []string) {
 
 func (g *Grid) instancesOf(c *class) (instances []*service) {
 	for _, address := range slices.Sorted(maps.Keys(g.services)) {
-		if s := g.services[address]; c != nil && s.class == c && len(s.store) > 0 {
+		if s := g.services[address]; c != nil && s.class == c && s.exists() {
 			instances = append(instances, s)
 		}
 	}
@@ -82,7 +82,7 @@ func (h *handling) migrate() error {
 	from, answer := h.caller, h.answer
 	defer func() { h.caller, h.answer, h.migrated = from, answer, len(c.migrations) }()
 	h.caller, h.answer = caller{}, nil
-	for len(h.service.store) > 0 && h.migrated < len(c.migrations) {
+	for h.service.exists() && h.migrated < len(c.migrations) {
 		name := c.migrations[h.migrated]
 		h.migrated++
 		err := unknown(name)
@@ -101,6 +101,7 @@ func (h *handling) Destroy() {
 		h.trap("only an instance of a class can destroy itself")
 	}
 	clear(h.store)
+	clear(h.topics)
 	clear(h.timers)
 	h.doomed = slices.Sorted(maps.Keys(h.deferred))
 	h.incarnation, h.migrated = h.incarnation+1, len(h.service.class.migrations)

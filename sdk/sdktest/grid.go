@@ -57,6 +57,7 @@ type service struct {
 // state is what a handler may change, and what a failed one leaves as it was.
 type state struct {
 	store       map[string][]byte
+	topics      map[string][]string
 	timers      map[string]timer
 	deferred    map[uint64]deferredCall
 	unanswered  int
@@ -105,7 +106,7 @@ func (g *Grid) Deploy(address string, s sdk.Service) {
 }
 
 func newState() state {
-	return state{store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{}}
+	return state{store: map[string][]byte{}, topics: map[string][]string{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{}}
 }
 
 // Stored returns what a service has stored under key.

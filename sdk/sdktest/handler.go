@@ -38,7 +38,7 @@ var (
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
 	g.serial++
 	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
-		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered, s.migrated, s.incarnation,
+		maps.Clone(s.store), maps.Clone(s.topics), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered, s.migrated, s.incarnation,
 	}}
 	defer func() {
 		if r := recover(); h.stoppedBy != nil {

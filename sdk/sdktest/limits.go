@@ -17,6 +17,8 @@ const (
 	maxName        = 255
 	maxAddress     = 128
 	maxMethod      = 128 // of a call
+	maxTopic       = 128
+	maxEvent       = 64 << 10
 	maxReason      = 1024
 	maxEffectBytes = 8 << 20 // that one handler writes, overwrites and sends
 )

@@ -74,3 +74,8 @@ func (r reading) ReplyTo(uint64, []byte) error {
 	r.forbid("reply to a call")
 	return nil
 }
+
+func (r reading) Publish(string, []byte) error {
+	r.forbid("publish")
+	return nil
+}

@@ -31,6 +31,7 @@ type Shared struct {
 	Registry Registry
 	Client   Client
 	Egress   Egress
+	Topics   Topics
 }
 
 // Local limits change a node's speed and footprint, and never an outcome. They may differ between nodes.
@@ -44,6 +45,7 @@ type Local struct {
 	Router    Router
 	Sender    Sender
 	Queries   Queries
+	Fanout    Fanout
 }
 
 // Default returns the limits that a real grid runs with.

@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -4576,6 +4576,7 @@ type Question struct {
 	//	*Question_Inspect
 	//	*Question_Fate
 	//	*Question_Eras
+	//	*Question_NewsAfter
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -4760,6 +4761,15 @@ func (x *Question) GetEras() *EraQuestion {
 	return nil
 }
 
+func (x *Question) GetNewsAfter() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_NewsAfter); ok {
+			return x.NewsAfter
+		}
+	}
+	return 0
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -4856,6 +4866,11 @@ type Question_Eras struct {
 	Eras *EraQuestion `protobuf:"bytes,431,opt,name=eras,proto3,oneof"`
 }
 
+type Question_NewsAfter struct {
+	// A leader answers with the News of the entries after this one. It waits a moment while there is none.
+	NewsAfter uint64 `protobuf:"varint,690,opt,name=news_after,json=newsAfter,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -4885,6 +4900,8 @@ func (*Question_Inspect) isQuestion_Kind() {}
 func (*Question_Fate) isQuestion_Kind() {}
 
 func (*Question_Eras) isQuestion_Kind() {}
+
+func (*Question_NewsAfter) isQuestion_Kind() {}
 
 // An Asker says for whom a question is put, so that a replica can share its time: see replica/questions.go.
 type Asker struct {
@@ -6051,6 +6068,7 @@ type Report struct {
 	Inspection    *v1.InspectResponse    `protobuf:"bytes,421,opt,name=inspection,proto3" json:"inspection,omitempty"`                          // unset if the service doesn't run here
 	Fates         []Fate                 `protobuf:"varint,430,rep,packed,name=fates,proto3,enum=meridian.control.Fate" json:"fates,omitempty"` // in the order of the question's calls
 	Eras          *Eras                  `protobuf:"bytes,431,opt,name=eras,proto3" json:"eras,omitempty"`
+	News          *News                  `protobuf:"bytes,690,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6197,6 +6215,74 @@ func (x *Report) GetEras() *Eras {
 	return nil
 }
 
+func (x *Report) GetNews() *News {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
+// News says which topics may have changed: see replica/news.go.
+type News struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`             // the last entry that it covers, which is verified
+	Headlines     []uint64               `protobuf:"fixed64,2,rep,packed,name=headlines,proto3" json:"headlines,omitempty"` // see events.Headline
+	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`           // otherwise any topic may have changed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *News) Reset() {
+	*x = News{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *News) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*News) ProtoMessage() {}
+
+func (x *News) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use News.ProtoReflect.Descriptor instead.
+func (*News) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *News) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *News) GetHeadlines() []uint64 {
+	if x != nil {
+		return x.Headlines
+	}
+	return nil
+}
+
+func (x *News) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 type Health struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Queries          uint64                 `protobuf:"varint,670,opt,name=queries,proto3" json:"queries,omitempty"` // that it has answered since it was opened
@@ -6231,7 +6317,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6243,7 +6329,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6256,7 +6342,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Health) GetQueries() uint64 {
@@ -6456,7 +6542,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6468,7 +6554,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6481,7 +6567,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6536,7 +6622,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6548,7 +6634,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6561,7 +6647,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6590,7 +6676,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6602,7 +6688,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6615,7 +6701,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6686,7 +6772,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6784,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6797,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -6937,7 +7023,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7035,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7048,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7007,7 +7093,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +7105,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +7118,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7089,7 +7175,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7101,7 +7187,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7114,7 +7200,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7193,7 +7279,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7205,7 +7291,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7218,7 +7304,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7261,7 +7347,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7273,7 +7359,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7286,7 +7372,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7323,7 +7409,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7335,7 +7421,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7348,7 +7434,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7391,7 +7477,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7403,7 +7489,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7416,7 +7502,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7452,7 +7538,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7464,7 +7550,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7477,7 +7563,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7515,7 +7601,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7527,7 +7613,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7540,7 +7626,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7603,7 +7689,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7615,7 +7701,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7628,7 +7714,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7762,7 +7848,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7774,7 +7860,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7787,7 +7873,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7866,7 +7952,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7878,7 +7964,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7940,7 +8026,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7952,7 +8038,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7965,7 +8051,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8368,7 +8454,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xb9\a\n" +
+	"fallBehind\"\xdb\a\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x12:\n" +
@@ -8385,7 +8471,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x03log\x18\xa4\x03 \x01(\v2\x1d.meridian.control.LogQuestionH\x00R\x03log\x12>\n" +
 	"\ainspect\x18\xa5\x03 \x01(\v2!.meridian.control.InspectQuestionH\x00R\ainspect\x125\n" +
 	"\x04fate\x18\xae\x03 \x01(\v2\x1e.meridian.control.FateQuestionH\x00R\x04fate\x124\n" +
-	"\x04eras\x18\xaf\x03 \x01(\v2\x1d.meridian.control.EraQuestionH\x00R\x04eras\x12\x1c\n" +
+	"\x04eras\x18\xaf\x03 \x01(\v2\x1d.meridian.control.EraQuestionH\x00R\x04eras\x12 \n" +
+	"\n" +
+	"news_after\x18\xb2\x05 \x01(\x04H\x00R\tnewsAfter\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
 	"proveDisks\x12-\n" +
@@ -8490,7 +8578,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xbc\x05\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xe9\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -8510,7 +8598,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"inspection\x18\xa5\x03 \x01(\v2\x1c.meridian.v1.InspectResponseR\n" +
 	"inspection\x12-\n" +
 	"\x05fates\x18\xae\x03 \x03(\x0e2\x16.meridian.control.FateR\x05fates\x12+\n" +
-	"\x04eras\x18\xaf\x03 \x01(\v2\x16.meridian.control.ErasR\x04eras\"\xaa\a\n" +
+	"\x04eras\x18\xaf\x03 \x01(\v2\x16.meridian.control.ErasR\x04eras\x12+\n" +
+	"\x04news\x18\xb2\x05 \x01(\v2\x16.meridian.control.NewsR\x04news\"Z\n" +
+	"\x04News\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
+	"\theadlines\x18\x02 \x03(\x06R\theadlines\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xaa\a\n" +
 	"\x06Health\x12\x19\n" +
 	"\aqueries\x18\x9e\x05 \x01(\x04R\aqueries\x12-\n" +
 	"\x12queries_per_second\x18\x9f\x05 \x01(\x01R\x10queriesPerSecond\x12\x13\n" +
@@ -8719,7 +8812,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -8793,32 +8886,33 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
 	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
 	(*Report)(nil),                 // 71: meridian.control.Report
-	(*Health)(nil),                 // 72: meridian.control.Health
-	(*Clock)(nil),                  // 73: meridian.control.Clock
-	(*GatewayClock)(nil),           // 74: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 75: meridian.control.Backlog
-	(*Load)(nil),                   // 76: meridian.control.Load
-	(*Leading)(nil),                // 77: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 78: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 79: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 80: meridian.control.LongWait
-	(*Pool)(nil),                   // 81: meridian.control.Pool
-	(*Refused)(nil),                // 82: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 83: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 84: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 85: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 86: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 87: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 88: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 89: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 90: meridian.v1.Class
-	(*v1.Exported)(nil),            // 91: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 92: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 93: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 94: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 95: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 96: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 97: meridian.v1.InstanceLoad
+	(*News)(nil),                   // 72: meridian.control.News
+	(*Health)(nil),                 // 73: meridian.control.Health
+	(*Clock)(nil),                  // 74: meridian.control.Clock
+	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 76: meridian.control.Backlog
+	(*Load)(nil),                   // 77: meridian.control.Load
+	(*Leading)(nil),                // 78: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 81: meridian.control.LongWait
+	(*Pool)(nil),                   // 82: meridian.control.Pool
+	(*Refused)(nil),                // 83: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 91: meridian.v1.Class
+	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
+	(*v1.ClassMigration)(nil),      // 93: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 94: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 95: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 96: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 97: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 98: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8854,13 +8948,13 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	90,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	91,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	92,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	93,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -8881,7 +8975,7 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
 	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	93,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	94,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
 	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
 	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
 	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
@@ -8891,50 +8985,51 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
 	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
 	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	88,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	94,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	95,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
 	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
 	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
 	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	72,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
-	76,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	87,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	95,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	96,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
 	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
 	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	96,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	97,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
 	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
 	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	75,  // 85: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	73,  // 86: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	74,  // 87: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	80,  // 88: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49,  // 89: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49,  // 90: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	80,  // 91: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	73,  // 92: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	86,  // 93: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	85,  // 94: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	83,  // 95: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	84,  // 96: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	81,  // 97: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	81,  // 98: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	81,  // 99: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	82,  // 100: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	80,  // 101: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	79,  // 102: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	78,  // 103: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	77,  // 104: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 105: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	89,  // 106: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 107: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	97,  // 108: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	72,  // 85: meridian.control.Report.news:type_name -> meridian.control.News
+	76,  // 86: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	74,  // 87: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	75,  // 88: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	81,  // 89: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 90: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 91: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	81,  // 92: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	74,  // 93: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	87,  // 94: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	86,  // 95: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	84,  // 96: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	85,  // 97: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	82,  // 98: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	82,  // 99: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	82,  // 100: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	83,  // 101: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	81,  // 102: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	80,  // 103: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	79,  // 104: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	78,  // 105: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 106: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	90,  // 107: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 108: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	98,  // 109: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -8997,18 +9092,19 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Inspect)(nil),
 		(*Question_Fate)(nil),
 		(*Question_Eras)(nil),
+		(*Question_NewsAfter)(nil),
 	}
 	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[70].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,12 @@ func CheckKey[T string | []byte](key T) error {
 	return checkName(key, "an instance's key", MaxKeyBytes)
 }
 
+// MaxTopicBytes bounds the name of a topic.
+const MaxTopicBytes = 128
+
+// CheckTopic checks the name of a topic.
+func CheckTopic[T string | []byte](name T) error { return checkName(name, "a topic", MaxTopicBytes) }
+
 // CutInstance splits an instance's address. Neither part is checked.
 func CutInstance(address []byte) (class, key []byte, isInstance bool) {
 	if i := bytes.IndexByte(address, InstanceMark); i >= 0 {

@@ -20,7 +20,8 @@ type turn struct {
 	line    *line
 	state   State
 	subject readonly.Subject
-	program *program // nil if the subject runs no handler. Otherwise the view is open
+	program *program // nil unless the first query runs a handler
+	viewing bool
 	view    store.View
 	lost    bool // the view, so that the query at hand must run again
 	runner  readonly.Runner
@@ -62,7 +63,7 @@ func (d *Desk) prepare(l *line) bool {
 	if t.state.Host == nil {
 		return false
 	}
-	t.subject, t.program, t.lost = t.state.Host.Subject(l.service), nil, false
+	t.subject, t.program, t.viewing, t.lost = t.state.Host.Subject(l.service), nil, false, false
 	s := &t.subject
 	if s.Frozen || s.Route.Epoch < l.waiting[0].Epoch {
 		return false
@@ -70,9 +71,12 @@ func (d *Desk) prepare(l *line) bool {
 	if !s.Here || s.Refusal != nil {
 		return true
 	}
-	if t.program = d.programs.find(s.Module, t.state.Host); t.program == nil {
-		return false
+	if readonly.RunsCode(&l.waiting[0].Query) {
+		if t.program = d.programs.find(s.Module, t.state.Host); t.program == nil {
+			return false
+		}
 	}
+	t.viewing = true
 	t.view.Open(d.cfg.Store, s.Space, readonly.DataTag, d.limits.ViewBytes.Get())
 	return true
 }
@@ -85,6 +89,9 @@ func (d *Desk) takeTurn(s *stint) {
 	var rest time.Duration
 	for len(l.waiting) > 0 && l.waiting[0].Epoch <= t.subject.Route.Epoch {
 		q := &l.waiting[0]
+		if t.viewing && t.program == nil && readonly.RunsCode(&q.Query) {
+			break
+		}
 		result, fuel := d.answer(q, now)
 		if s.work += timeOf(fuel); d.limits.LongRun.Exceeded(timeOf(fuel)) {
 			rest = restPerRun * (timeOf(fuel) - d.limits.LongRun.Get())
@@ -107,10 +114,12 @@ func (d *Desk) takeTurn(s *stint) {
 
 func (d *Desk) endTurn(rest time.Duration) {
 	t, l := &d.turn, d.turn.line
-	if t.program != nil {
+	if t.viewing {
 		t.guard.enter()
 		t.view.Close()
 		t.guard.leave()
+	}
+	if t.program != nil {
 		d.programs.used(t.program)
 	}
 	t.line, t.state, t.program = nil, State{}, nil
@@ -140,7 +149,7 @@ func (d *Desk) answer(q *query, now time.Duration) (_ grid.Result, fuel int64) {
 		refusal.Status = grid.QueryOverQuota
 		return refusal, 0
 	}
-	run := readonly.Run{Query: &q.Query, Subject: s, Data: t, Now: q.Wall.Add(now - q.came), Seed: d.cfg.World.Random()}
+	run := readonly.Run{Query: &q.Query, Subject: s, Data: t, Now: q.Wall.Add(now - q.came), Seed: d.cfg.World.Random(), ReadBytes: &d.cfg.Limits.Fanout.ReadBytes}
 	if t.program != nil {
 		run.Program = t.program
 	}

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/topics"
 	"meridian/internal/storage/store"
 )
 
@@ -63,7 +64,7 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 	if used = int64(len(m.Body)) * budgets.WriteByteWork; !s.partial() {
 		return used, errBadImport
 	}
-	maxKey := 1 + sandbox.MaxKey
+	maxKey := 1 + topics.MaxKeyBytes
 	if s.partition {
 		maxKey += instances.MaxPrefixBytes
 	}

@@ -19,6 +19,7 @@ import (
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
+	"meridian/internal/statemachine/host/topics"
 )
 
 // This file answers "meridian inspect". It runs between two entries, so a page reads less than one handler may.
@@ -81,6 +82,12 @@ func (l listing) listKeys(prefix []byte) *apiv1.InspectResponse_Keys {
 	from := slices.Concat(own, []byte(max(string(prefix), string(l.from))))
 	l.records.Scan(from, instances.EndOf(nil, own), func(key, value []byte) bool {
 		if key = key[len(own):]; !bytes.HasPrefix(key, prefix) {
+			return false
+		} else if topics.Owns(key) { // they come last
+			if l.partition && l.key == "" {
+				owner, _, _ := bytes.Cut(key, []byte{0})
+				page.Next = slices.Concat(owner, []byte{1})
+			}
 			return false
 		} else if len(page.Items) == l.limit || read >= maxListedBytes {
 			page.Next = slices.Clone(key)

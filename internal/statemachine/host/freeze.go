@@ -32,6 +32,7 @@ func (e *sourceEnd) freeze(d *departure) {
 	e.env.Note("source frozen")
 	d.state.Enter(movestate.Frozen)
 	d.since = e.env.Now
+	d.service.shard.host.announce(d.service) // it may never hear that it has lost the service
 	d.service.delist()
 	d.service.mail.EndLines()
 	e.report(d)

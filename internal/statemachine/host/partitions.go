@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/events"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
@@ -107,6 +108,9 @@ func (w *shard) commitInstance(t *handler, e *executor.Effects) {
 	s, eraser := t.service, timers.Name{Text: t.instance}
 	if w.instance.Destroyed && s.account.HoldingOf(t.instance).Bytes > 0 {
 		w.forgetInstance(s, t.instance, e.Replies)
+	}
+	if w.instance.EndedTopics() {
+		w.headlines = append(w.headlines, events.OfAll(t.message.Self))
 	}
 	if w.instance.Unerased() && s.timers.Find(eraser) == nil {
 		w.env.Note("instance erased in pages")

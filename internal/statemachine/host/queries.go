@@ -24,7 +24,7 @@ func (h *Host) Subject(id grid.ServiceID) readonly.Subject {
 	subject := readonly.Subject{
 		Route: r.Route, Here: true, Frozen: s.frozen(), Address: r.Address, Partition: s.partition, Access: r.access.Access,
 		Module: s.module, Space: s.space, Calendar: calendar, Largest: s.largest, Uncached: s.uncached(), Secret: h.secret,
-		Quota: s.tenant.quota.told, PaidAt: s.tenant.quota.paidAt,
+		Quota: s.tenant.quota.told, PaidAt: s.tenant.quota.paidAt, Deleted: s.deleted, Index: h.env.Index, Origin: s.origin(),
 	}
 	switch phase := s.phase(); {
 	case s.deleted:

@@ -20,7 +20,7 @@ import (
 //	meridian status             # not run      is left out
 //	<!-- test: COMMAND -->                     is run but not shown: it sets the scene
 //	<!-- test: save PATH -->                   writes the next block, of any kind, to a file
-var pages = []string{"README.md", "docs/backups.md", "docs/classes.md", "docs/debugging.md", "docs/migrations.md", "docs/operating.md", "docs/outside.md", "docs/queries.md", "docs/runbook.md", "docs/tenants.md", "docs/users.md", "docs/writing-a-service.md"}
+var pages = []string{"README.md", "docs/backups.md", "docs/classes.md", "docs/debugging.md", "docs/events.md", "docs/migrations.md", "docs/operating.md", "docs/outside.md", "docs/queries.md", "docs/runbook.md", "docs/tenants.md", "docs/users.md", "docs/writing-a-service.md"}
 
 var (
 	hiddenCommand = regexp.MustCompile(`<!-- test: (.*?) -->`)

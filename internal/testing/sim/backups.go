@@ -151,7 +151,7 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 	s := newSimulation(old.seed, old.log)
 	s.setup, s.coverage, s.reached, s.interruption, s.load = old.setup, old.coverage, old.reached, old.interruption, old.load
 	s.setup.weather, s.setup.groups, s.origin = simworld.Calm, b.last.GroupNumbers(), b
-	s.web = old.web
+	s.web, s.audience = old.web, old.audience
 	s.Leap(old.TrueTime().Sub(s.TrueTime()) + time.Second + b.restoredAfter)
 	if b.restoredAt = s.TrueTime().Add(b.restorersSkew); !b.unvouched && !b.noWait {
 		s.Leap(old.shared.Client.MaxStampLead.Get())

@@ -135,9 +135,11 @@ func (s *simulation) deployErrands() {
 	}
 }
 
-// errandServices returns the plain ones and the partitions, for the check of moves. Each may be revived once.
+// errandServices returns the plain ones and the partitions, or else the criers, for the check of moves. Each may be revived once.
 func (s *simulation) errandServices() []*service {
-	if s.web == nil {
+	if s.audience != nil {
+		return s.audience.services
+	} else if s.web == nil {
 		return nil
 	}
 	return s.web.services

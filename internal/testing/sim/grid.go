@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian/internal/gateway/fanout"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/testing/sim/simdisk"
@@ -74,6 +75,7 @@ type gateway struct {
 	hardware simworld.Hardware
 	life     *simworld.Life
 	router   *router.Router
+	hub      *fanout.Hub // nil unless the run has an audience
 	agent    *upgrade.Agent
 
 	installed installation
@@ -94,6 +96,7 @@ func (s *simulation) startGateway(g *gateway) {
 		}
 		g.router = router.New(config, g.life)
 		s.startSender(g, config.Repeats)
+		s.startHub(g)
 		for _, id := range g.saved {
 			g.router.Retire(id)
 		}

@@ -34,6 +34,9 @@ func drawLimits(r *rand.Rand) draw {
 	d := draw{values: map[string]int64{}, varied: r.IntN(3) == 0}
 	percent := pick(r, 0, 3, 10, 10, 25, 25, 50)
 	for _, spec := range limits.Specs() {
+		if onlyForTopics(spec) {
+			continue
+		}
 		if r.IntN(100) < percent || slices.Contains(oftenDrawn, spec.Name) && r.IntN(5) > 0 {
 			d.values[spec.Name] = drawValue(r, spec)
 		}

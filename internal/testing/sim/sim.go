@@ -17,7 +17,7 @@
 //
 // A wide seed first has one or two troubles that last: see wide.go. A rollout seed also changes builds: see rollouts.go.
 // A class seed also has the instances of a class: see classes.go. An egress seed sends requests to the outside: see egress.go.
-// Every second seed has queries: see queries.go.
+// A topic seed publishes events: see topics.go. Every second seed has queries: see queries.go.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
@@ -136,9 +136,10 @@ type simulation struct {
 	operator operator
 	watch    watch
 	triggers []*trigger
-	web      *web     // nil unless services send requests to the outside
-	backups  *backups // nil unless the run takes some
-	origin   *backups // nil unless the grid is restored from the last of those
+	web      *web      // nil unless services send requests to the outside
+	audience *audience // nil unless they publish events
+	backups  *backups  // nil unless the run takes some
+	origin   *backups  // nil unless the grid is restored from the last of those
 
 	builds        map[string]build             // by program
 	ordered       build                        // the last

@@ -27,6 +27,7 @@ type Sweep struct {
 	Rollouts bool // see RunRollouts
 	Classes  bool // see RunClasses
 	Egress   bool // see RunEgress
+	Topics   bool // see RunTopics
 	Workers  int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
@@ -103,6 +104,8 @@ func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
 		return RunClasses(ctx, seed, log)
 	} else if w.Egress {
 		return RunEgress(ctx, seed, log)
+	} else if w.Topics {
+		return RunTopics(ctx, seed, log)
 	}
 	return Run(ctx, seed, log)
 }

@@ -21,6 +21,7 @@ extern "C" {
     pub fn set_timer(name: *const u8, _: usize, at: i64, method: *const u8, _: usize, body: *const u8, _: usize);
     pub fn cancel_timer(name: *const u8, _: usize);
     pub fn destroy();
+    pub fn publish(topic: *const u8, _: usize, body: *const u8, _: usize) -> u32;
     #[link_name = "fetch"]
     pub fn send_request(head: *const u8, _: usize, body: *const u8, _: usize, on_outcome: *const u8, _: usize, context: *const u8, _: usize) -> u32;
     pub fn response(to: *mut u8, room: usize) -> isize;

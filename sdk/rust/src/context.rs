@@ -67,7 +67,7 @@ impl<'a> Context<'a> {
         self.address.split_once('@').map_or("", |(_, key)| key)
     }
 
-    /// Erases this instance of a class: its keys, its timers, and the handlers of its calls' outcomes. Replies that it has
+    /// Erases this instance of a class: its keys, topics and timers, and the handlers of its calls' outcomes. Replies that it has
     /// deferred so far end with no reply. What the handler does afterwards begins a new instance. In a plain service it is a trap.
     pub fn destroy(&self) {
         unsafe { abi::destroy() }
@@ -140,6 +140,12 @@ impl<'a> Context<'a> {
 
     pub fn reply_to(&self, ticket: Ticket, body: &[u8]) -> Result<(), Error> {
         sent(unsafe { abi::reply_to(ticket.0, body.as_ptr(), body.len()) })
+    }
+
+    /// Adds an event of up to 64 KiB to one of the service's topics. Its listeners get it once this handler has succeeded.
+    pub fn publish(&self, topic: &str, body: impl AsRef<[u8]>) -> Result<(), Error> {
+        let body = body.as_ref();
+        sent(unsafe { abi::publish(topic.as_ptr(), topic.len(), body.as_ptr(), body.len()) })
     }
 
     /// Replaces any timer of that name.

@@ -32,6 +32,10 @@ type Rules interface {
 	ReplyTo(id tickets.ID, body []byte) error
 	SetTimer(name timers.Name, t timers.Timer) error
 	CancelTimer(name timers.Name)
+	// Origin is that of topics.Lives.
+	Origin() uint64
+	// Published is told of each event.
+	Published(topic []byte)
 	// End is asked when the handler has returned without an error.
 	End() error
 	// Log is given what the handler has printed, if anything.
@@ -121,7 +125,9 @@ type Timer struct {
 type Executor struct{ t transaction }
 
 // Init prepares an executor for one part of a store.
-func (x *Executor) Init(s *store.Store, l *limits.Host) { x.t = transaction{store: s, limits: l} }
+func (x *Executor) Init(s *store.Store, l *limits.Host, topics *limits.Topics) {
+	x.t = transaction{store: s, limits: l, topicLimits: topics}
+}
 
 // Staged returns the effects of the handler that is running, so far.
 func (x *Executor) Staged() *Effects { return &x.t.effects }
@@ -130,7 +136,7 @@ func (x *Executor) Staged() *Effects { return &x.t.effects }
 func (x *Executor) Execute(m *sandbox.Message, s State) *Effects {
 	t, e := &x.t, &x.t.effects
 	if e.Bytes > keptBytes {
-		*t = transaction{store: t.store, limits: t.limits, queue: t.queue}
+		*t = transaction{store: t.store, limits: t.limits, topicLimits: t.topicLimits, queue: t.queue}
 	}
 	t.space, t.rules, t.now, t.refusedRoom = s.Space, s.Rules, grid.Time(m.Now), false
 	t.owner, t.largest, t.room, t.direct, e.Writes = s.Owner, m.Largest, s.Rules.Room(), false, 0

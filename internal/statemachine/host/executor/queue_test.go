@@ -70,7 +70,7 @@ func TestQueuedWritesAreSeenUndoneAndSummedLikeDirectOnes(t *testing.T) {
 	defer st.Close()
 	l, r := &limits.Default().Host, rand.New(rand.NewPCG(1, 2))
 	var x Executor
-	x.Init(st, l)
+	x.Init(st, l, nil)
 	var services [3]modelled
 	for i := range services {
 		services[i] = modelled{Rand: r, t: t, pairs: map[string]string{}}

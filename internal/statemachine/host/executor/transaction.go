@@ -10,6 +10,7 @@ import (
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
+	"meridian/internal/statemachine/host/topics"
 	"meridian/internal/storage/store"
 )
 
@@ -35,6 +36,9 @@ type transaction struct {
 	arena          []byte // holds the latest of the slices in effects and undo
 	notes          []byte // see note
 	key, end, pair []byte // scratch
+
+	topic       topics.Topic
+	topicLimits *limits.Topics
 }
 
 type undo struct {

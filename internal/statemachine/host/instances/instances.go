@@ -6,6 +6,7 @@
 //	KEY 0                     the instance's head. It is there while any of the following are
 //	KEY 0 INCARNATION NAME    what the instance has stored under a name
 //	0                         the partition's migrations
+//	0 1 HASH                  what is left of a destroyed instance that had topics: see publish.go
 //
 // No key has a zero byte, so no instance's range overlaps another's. To destroy an instance is to begin its next incarnation, which
 // is atomic whatever its size. The earlier ones are then erased, a page at a time.
@@ -29,13 +30,14 @@ type Head struct {
 	incarnation uint64
 	oldest      uint64 // the lowest incarnation that may still have keys
 	erasedTo    string // it has no name below this
+	published   bool   // the present incarnation has topics
 }
 
 var errBadHead = errors.New("the instance's record is malformed: it was not imported from an export")
 
 func (h *Head) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.Keys), h.Bytes), h.Largest), h.migrated)
-	return append(wire.Uint(wire.Uint(b, h.incarnation), h.oldest), h.erasedTo...)
+	return append(wire.Flagged(wire.Uint(b, h.incarnation), h.published, h.oldest), h.erasedTo...)
 }
 
 // ReadHead takes the value under HeadKey, or nil.
@@ -44,8 +46,9 @@ func ReadHead(value []byte) (Head, error) {
 		return Head{}, nil
 	}
 	r := wire.Read(value)
-	h := Head{int64(r.Uint()), int64(r.Uint()), int(r.Uint()), int(r.Uint()), r.Uint(), r.Uint(), string(r.Rest())}
-	if r.Err() != nil || min(h.Keys, h.Bytes, int64(h.Largest), int64(h.migrated)) < 0 || h.oldest > h.incarnation {
+	h := Head{Keys: int64(r.Uint()), Bytes: int64(r.Uint()), Largest: int(r.Uint()), migrated: int(r.Uint()), incarnation: r.Uint()}
+	h.published, h.oldest = r.Flagged()
+	if h.erasedTo = string(r.Rest()); r.Err() != nil || min(h.Keys, h.Bytes, int64(h.Largest), int64(h.migrated)) < 0 || h.oldest > h.incarnation {
 		return Head{}, errBadHead
 	}
 	return h, nil

@@ -26,6 +26,8 @@ type Scope struct {
 	ownWrite   bool // one of the Scope's is under way, for which the instance needs no room
 	runs       int  // of the module
 
+	newTombstone uint64 // or 0: see publish.go
+
 	value []byte // scratch
 }
 
@@ -43,7 +45,7 @@ type Run struct {
 
 // Begin returns the program for one run.
 func (s *Scope) Begin(r Run) sandbox.Program {
-	s.Run, s.Destroyed, s.EndedTicket, s.head, s.runs = r, false, 0, Head{}, 0
+	s.Run, s.Destroyed, s.EndedTicket, s.head, s.runs, s.newTombstone = r, false, 0, Head{}, 0, 0
 	return program{s}
 }
 
@@ -87,6 +89,9 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (used int64
 		if used += work; err != nil {
 			return used, err
 		}
+	}
+	if err := s.saveTombstone(); err != nil {
+		return used, err
 	}
 	return used, s.saveHead()
 }
@@ -156,6 +161,7 @@ func (s *Scope) erasePage() (work int64, err error) {
 
 // Destroy implements sandbox.Destroyer.
 func (s *Scope) Destroy() error {
+	s.endTopics()
 	if h := &s.head; h.Keys > 0 {
 		h.Keys, h.Bytes, h.incarnation = 0, 0, h.incarnation+1
 		s.prefix = h.Prefix(s.prefix[:0], s.Key)

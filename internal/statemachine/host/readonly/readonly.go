@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/host/topics"
 	"meridian/internal/storage/store"
 )
 
@@ -27,6 +29,9 @@ type Subject struct {
 	Partition bool
 	Access    *control.Access
 	Refusal   error // why no handler of it runs, or nil
+	Deleted   bool
+	Index     uint64 // of the entry
+	Origin    uint64 // see topics.Lives
 	Module    [sha256.Size]byte
 	Space     store.SpaceID
 	Calendar  grid.Time
@@ -46,6 +51,7 @@ type Runner struct {
 	host     host
 	instance instances.Reader
 	message  sandbox.Message
+	topic    topics.Topic
 }
 
 // A Run is one query and what it runs against.
@@ -56,6 +62,8 @@ type Run struct {
 	Data    Data
 	Now     grid.Time // the group's wall time
 	Seed    uint64
+
+	ReadBytes *limits.Bytes // of a topic
 }
 
 // Run returns a query's result, whose body is valid until the next, and the fuel that it has used.
@@ -80,7 +88,9 @@ func (r *Runner) Run(q Run) (_ grid.Result, fuel int64) {
 
 func (r *Runner) run(q Run) (fuel int64, err error) {
 	s := q.Subject
-	if s.Refusal != nil {
+	if !RunsCode(q.Query) {
+		return r.readEvents(q)
+	} else if s.Refusal != nil {
 		return 0, s.Refusal
 	}
 	r.host.Data, r.message = q.Data, sandbox.Message{
@@ -114,6 +124,7 @@ func (h *host) Reply(body []byte) error {
 
 func (*host) Put(_, _ []byte) error                    { return forbidden("write") }
 func (*host) Delete([]byte) error                      { return forbidden("delete") }
+func (*host) Publish(_, _ []byte) error                { return forbidden("publish") }
 func (*host) Destroy() error                           { return forbidden("destroy its instance") }
 func (*host) Call(_, _, _, _, _ []byte, _ int64) error { return forbidden("call or fetch") }
 func (*host) Defer() (uint64, error)                   { return 0, forbidden("defer its reply") }

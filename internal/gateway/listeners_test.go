@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+
+	"meridian/internal/identity/token"
+	"meridian/internal/protocol/events"
+	"meridian/internal/protocol/outcome"
+)
+
+func listenerOf(inFlight int) *bearer {
+	return &bearer{Claims: token.Claims{InFlight: inFlight}, account: new(account)}
+}
+
+// fill adds listeners until one is refused.
+func fill(t *testing.T, ls *listeners, b *bearer) (added []*listener) {
+	for {
+		l, d := ls.add(t.Context(), httptest.NewRecorder(), b)
+		if d != nil {
+			return added
+		}
+		added = append(added, l)
+	}
+}
+
+func TestATenantsListenersGiveWayToAnothers(t *testing.T) {
+	ls := newListeners()
+	ls.places = 30
+	first := fill(t, ls, listenerOf(100))
+	second, third, limited := fill(t, ls, listenerOf(100)), fill(t, ls, listenerOf(100)), fill(t, ls, listenerOf(2))
+	if len(first) != 30 || len(second) != 15 || len(third) != 10 || len(limited) != 2 || ls.len() != 30 {
+		t.Errorf("they were given %d, %d, %d and %d, and %v are left", len(first), len(second), len(third), len(limited), ls.len())
+	}
+	if first[8].ctx.Err() != nil || first[29].whyEnded().Code != outcome.RateLimited {
+		t.Error("the newest should have gone, and been told why")
+	}
+}
+
+func TestOnlyListenersThatDontReadAreCut(t *testing.T) {
+	ls := newListeners()
+	all, others := fill(t, ls, listenerOf(4)), fill(t, ls, listenerOf(1))
+	idle, busy, stuck, beyond := all[0], all[1], all[2], all[3]
+	for _, l := range []*listener{busy, stuck, beyond, others[0]} {
+		l.writing.Store(maxStuckBytes)
+	}
+	cut := 0
+	sweep := func(times int) {
+		for range times {
+			busy.writes.Add(1)
+			ls.sweep(nil, func() { cut++ })
+		}
+	}
+	if sweep(2); cut != 1 || beyond.ctx.Err() == nil || len(idle.beat) > 0 {
+		t.Errorf("%d were cut at once", cut)
+	}
+	if sweep(int(events.HeartbeatEvery / sweepEvery)); cut != 1 || len(idle.beat) == 0 {
+		t.Errorf("%d were cut, and there are %d heartbeats", cut, len(idle.beat))
+	}
+	if sweep(int(bodyTimeout / sweepEvery)); cut != 3 || idle.ctx.Err() != nil || busy.ctx.Err() != nil {
+		t.Errorf("%d were cut in the end", cut)
+	}
+	if ls.sweep(context.Canceled, nil); ls.len() != 0 {
+		t.Error("some have outlasted the gateway")
+	}
+}

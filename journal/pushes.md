@@ -1,0 +1,53 @@
+# Pushes
+
+**The problem.** A chat that was built on 4810e2f4 pushed to browsers by long polls. They were half of the room's code, each waiting browser was a deferred reply on all seven replicas, and a post waited 20 s behind its own poll.
+
+## Where events are kept
+
+None of the rejected options was built. They were judged by counting the places that they would touch.
+
+| option | what it takes |
+|---|---|
+| records with a tag of their own | a second case in exports, imports, revivals, deletions, the data's digest, the views of queries, and the erasing of an instance |
+| a range of the service's keys behind a short random prefix | a key that a program of the last release may use would be refused, and every `get`, `put` and `delete` would compare it |
+| **keys that are longer than any that a handler can name** | one comparison in `next`, and one in `inspect`. But each key has 513 bytes before it |
+
+So events share pages of 1 KiB, and the last page is in the topic's head. An event of 100 B then takes about 155, a publish is one read and one write, and so is following a topic.
+Pages are numbered, and found by a search, so that no publish needs a seek: beside a large value that would cost twenty times a read.
+
+## Ids that can go back
+
+A listener that resumes after event 5 must not be given event 6 of another history. But ids were to count from 1.
+
+| option | why not |
+|---|---|
+| a random suffix on every id | the first event would not be `1` |
+| numbers that jump ahead after a restore | by how much? Two restores of one backup must differ too, and clocks may be wrong |
+| a counter for each partition, of its destroyed instances | a new instance's ids would depend on its neighbours |
+| **a *life* in the id, which is 0 until something has gone back** | an instance that has published leaves a tombstone of about 12 bytes for good |
+
+Each page names the id before it, so a topic can check any position against its own record. A change of life therefore does no harm by itself, and the life can be a hash of whatever is at hand: the series of eras, and an import's first ticket.
+
+**A wrong guess.** A position with a lower number than the oldest kept seemed to mean a listener that had fallen behind, so it went on from the oldest. In 2 of the first 24 seeds it then had events twice:
+its instance had been destroyed, which made its number low, and then restored. Now a position that is not of the oldest page's life goes on only with the present life.
+
+## How a gateway learns of an event
+
+Reading is a query. That brings the read index, the gate for verified states, a backup's cuts, freezes, access and quotas, with no new code in the router. What was left is when to read.
+
+| option | cost |
+|---|---|
+| the leader sends events with its answers | the group keeps who follows what, and that must move, and survive elections. A second path for safety |
+| a query that waits at a replica | the router would scan each idle topic at every tick, and keep rounds going |
+| a watch for each topic at the replica that has answered | state and a quota at every replica, and renewals for idle topics |
+| **one question for each group: which topics have changed since entry i?** | 8 bytes to each listening gateway for each topic that an entry changes, and 14 idle answers a second |
+
+The answer is a hint, from a ring that every replica keeps in memory. It costs one more round trip than sending the events would.
+There is no periodic read as a backstop. It would hide a missed headline from the simulation, and cost every idle topic.
+
+## Listeners
+
+A listener has no queue, only a position. Those at one position share a read, and a read is encoded once. Every second read is for those who have kept up.
+
+Places are not shared by the rule of `admission.Pool`, which gives one tenant a fifth: with a limit of 20,000 files that is 2,200. A listener can resume, so one tenant may have all, and gives way when another comes.
+A browser has a connection of HTTP/2 to itself, and a tenant could have only 256 of those busy. So a connection with a subscription counts among the listeners instead.
