@@ -17,6 +17,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [verify-first](verify-first.md): knowing a copy's sum before its mirror starts, and what else keeps a mirror short.
 - [tables-in-one-pass](tables-in-one-pass.md): halving what a copy costs with our own writer of tables, and why no files are sent.
 - [mid-sized-copies](mid-sized-copies.md): one table and one reading for a copy of a few MiB, compactions that wait for moves, and what bounds a large copy.
+- [passing-pages-on](passing-pages-on.md): a source sends each byte once, and the destination's followers pass it on.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [slow-spells](slow-spells.md): telling a flood from a group that is slow for a while.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.

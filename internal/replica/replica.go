@@ -48,6 +48,7 @@ type Replica struct {
 	applier  *applier
 	server   *transfer.Server
 	puller   *transfer.Puller
+	passer   *transfer.Passer
 	verifier *transfer.Verifier
 	deltas   *deltas
 	account  *budget.Account
@@ -166,11 +167,16 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Store: r.store, Lane: chargedLane{w.NewLane("verify", world.Background), r, budget.Order},
 		Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes, Event: cfg.Event,
 	}
+	loopback := func(frame []byte) { r.Receive(cfg.Self, frame) }
+	r.passer = &transfer.Passer{
+		Self: cfg.Self, Replicas: cfg.Replicas, World: w, Lane: w.NewLane("pass", world.Background), Limits: &r.cfg.Limits.Transfer,
+		Budget: r.account, Leading: r.server.Leading, Loopback: loopback, Event: cfg.Event,
+	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Sizes: r.cfg.sizeOf, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes, Budget: r.account, Verifier: r.verifier,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Accounted: r.logCopy, Cached: r.provideMemory,
-		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
+		NeedImage: r.recovery.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event, Loopback: loopback,
 		Refused: func(peer int, alone bool, why error) {
 			if alone {
 				cfg.Log.Error("a peer's state is wrong, and another's will be fetched", "peer", peer, "error", why)
@@ -237,8 +243,10 @@ func (r *Replica) receive(from sender, frame []byte) {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
 		r.server.Receive(from.NodeID, content)
+	case kind == grid.FramePass || kind == grid.FramePage && transfer.IsForPasser(frame):
+		r.passer.Receive(from.NodeID, frame)
 	case kind == grid.FramePage:
-		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, frame) })
+		r.puller.Queue(from.NodeID, frame)
 	case kind == grid.FrameCatchUp:
 		if from.Group == r.cfg.Self.Group {
 			r.deltas.receive(from.NodeID, frame)
@@ -303,6 +311,7 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 
 // Lost implements world.Node.
 func (r *Replica) Lost(peer grid.NodeID) {
+	r.passer.Lost(peer)
 	r.puller.Lane.Do(func() {
 		r.puller.Lost(peer)
 		r.deltas.receiver.Lost(peer)

@@ -59,6 +59,18 @@ type Transfer struct {
 	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
 	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
 	PagesAhead Count `default:"12" draw:"1.."`
+	// StripesAhead is how many stripes a copy asks its peers for, beyond the one that it is writing.
+	StripesAhead Count `default:"3" draw:"1..6"`
+	// PassedBytes is how much a replica keeps of the pages that it has fetched for its peers.
+	PassedBytes DiskBytes `default:"48MiB" draw:"1B.."`
+	// KeepPassedTime is how long it keeps a stripe that nobody asks for. It must outlast PeersTimeout.
+	KeepPassedTime Duration `default:"5s" draw:"2500ms.."`
+	// LeadStripes is how many stripes it fetches for a peer that the majority has yet to reach.
+	LeadStripes Count `default:"3" draw:"1.."`
+	// PeersTimeout is how long such a peer waits for the majority, before it fetches the rest of its copy alone.
+	PeersTimeout Duration `default:"2s" draw:"1ms..2s"`
+	// LoneBytes is the size from which a copy is not passed on if its source has no other, and as much spare time as the destination.
+	LoneBytes DiskBytes `default:"64MiB" draw:"1B.."`
 	// MaxPagers is for how many of its receivers' windows a sender keeps tables open between two pages.
 	MaxPagers Count `default:"16" draw:"1.."`
 	// MirrorLead is how long the rest of a copy may be expected to take when its mirror starts.

@@ -74,6 +74,7 @@ const (
 	FrameAppends                         // inside a group: an append that one follower passes on to another
 	FrameBackfill                        // inside a group: asks a follower to make a FrameAppends from its own log
 	FrameCatchUp                         // inside a group: see package catchup
+	FramePass                            // inside a group: asks a follower for pages of a move, which it fetches once for all
 )
 
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.

@@ -17,7 +17,7 @@ type inbox struct {
 
 type inboxKey struct {
 	reader
-	renewal bool // of a lease, which asks for no page
+	renewal bool // of a lease, or a probe: it asks for no page
 }
 
 // Receive takes a grid.FrameFetch without its first byte, from any goroutine.
@@ -29,7 +29,7 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	if f.class == budget.Relief || f.move == 0 { // here, since the lane may be waiting for its turn
 		world.Hurry(s.World)
 	}
-	b, key := &s.inbox, inboxKey{reader{from, f.move}, f.pages == 0}
+	b, key := &s.inbox, inboxKey{reader{from, f.move, f.slot}, f.pages == 0}
 	b.mu.Lock()
 	if b.waiting == nil {
 		b.waiting = map[inboxKey]fetch{}

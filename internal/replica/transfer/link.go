@@ -87,6 +87,9 @@ func (p *Puller) noteArrival(from grid.NodeID, got page) {
 
 // linkHasRoom reports whether a window that has had a page may ask for one more than it has in flight.
 func (p *Puller) linkHasRoom(l *pull, w *window) bool {
-	k := &p.end(p.senders(l)).link
+	k, ahead := &p.end(p.senders(l)).link, p.Limits.PagesAhead.Get()
+	if w.passed && int(w.taken)+w.inFlight > ahead && w.inFlight > ahead/3 { // its stripe has probably been asked for to the end
+		return false
+	}
 	return uint64(w.inFlight) < w.taken || k.bytes > 0 && !p.Limits.LagTimeout.Reached(k.took)
 }

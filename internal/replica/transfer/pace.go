@@ -29,6 +29,7 @@ type end struct {
 	overloaded bool          // see budget.Grant
 	latency    time.Duration // from a fetch to a page, of the last page
 	link       link
+	roster
 	// avoidedUntil is for each replica that has lately given no page. An order's many short copies would each lose that time again.
 	avoidedUntil [grid.MaxReplicas]time.Duration
 }

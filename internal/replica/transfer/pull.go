@@ -32,8 +32,9 @@ type pull struct {
 
 	staged
 	catchUp // of the whole store
+	sharing
 	window
-	ahead         *nextStripe   // or nil
+	ahead         []*nextStripe // in order
 	partner       int           // the replica to ask for the next such stripe
 	stripeLatency time.Duration // the mean of the last stripe's pages
 	finishedBy    uint          // a bit for the sender of that stripe

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/platform/limits"
@@ -42,6 +43,7 @@ type Puller struct {
 	BytesPerSecond int64 // the operator's ceiling for the moves that name no rate, or 0
 	Budget         *budget.Account
 	Verifier       *Verifier
+	Loopback       func(frame []byte) // sends to this replica's Passer. Without it no pages are shared
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
@@ -60,6 +62,8 @@ type Puller struct {
 	Event   func(name string)
 
 	pulls      []*pull
+	queued     atomic.Int32  // frames
+	lastCameAt time.Duration // of the last that has been taken
 	caughtUp   catchUpMeter
 	ends       map[grid.GroupID]*end
 	ceilingAt  time.Duration // when BytesPerSecond lets the next page be fetched
@@ -182,9 +186,12 @@ func (p *Puller) run() {
 	var copies, refreshes places // the copies that aren't staged count in both
 	refreshing, news := 0, false
 	for _, l := range active {
-		if l.inFlight > 0 && now >= p.timeoutAt(l) {
-			p.Limits.FetchTimeout.Use()
-			p.refused(l, busy)
+		if l.inFlight > 0 && p.seenUpTo(now) >= p.timeoutAt(l) {
+			if p.Limits.FetchTimeout.Use(); l.passed {
+				p.passerSilent(l)
+			} else {
+				p.refused(l, busy)
+			}
 		}
 		waits := p.full(copies)
 		if l.refreshing() {
@@ -199,7 +206,7 @@ func (p *Puller) run() {
 			p.fetch(l)
 		}
 		if news = p.noteWait(l, now, p.pacedUntil(l)) || news; l.inFlight > 0 {
-			wakeAt(p.timeoutAt(l))
+			wakeAt(max(p.timeoutAt(l), now+p.Limits.RetryInterval.Get()))
 		}
 		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
 			wakeAt(p.nextFetchAt(l))
@@ -266,13 +273,12 @@ func (p *Puller) fetch(l *pull) {
 	if due() && (l.Copy.Staged && !p.mayStage(l) || l.lost && !p.startOver(l)) {
 		return
 	}
-	if s := l.ahead; s != nil && s.nonce == 0 && due() { // its first page says where a third stripe can start
-		p.ask(l, &s.window, s.sender, s.next, func() bool { return due() && p.mayAskAhead(l) })
+	if l.stripes == 0 && l.nonce == 0 && l.refusals == 0 && due() && p.shares(l) {
+		l.replica = p.nextSender(l)
 	}
+	p.askAhead(l, true) // a first page says where the next stripe can start
 	p.ask(l, &l.window, l.replica, l.at.Next, func() bool { return due() && p.hasRoom(l) })
-	if s := l.ahead; s != nil {
-		p.ask(l, &s.window, s.sender, s.next, func() bool { return due() && p.mayAskAhead(l) })
-	}
+	p.askAhead(l, false)
 }
 
 // ask adds pages to a window for as long as it may, and tells the sender. The next page to come starts at the key from.
@@ -294,7 +300,8 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 		w.silentSince = now
 	}
 	if w.nonce == 0 {
-		w.nonce = p.World.Random() | 1
+		w.nonce = p.World.Random() | pullersNonce
+		p.findRoute(l, w, from)
 	}
 	if l.Copy.Move == 0 && l.image.Pin == 0 {
 		p.requestImage(l)
@@ -302,7 +309,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	f := fetch{
 		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.replicas(l)-1,
-		unshared: l.unshared, class: p.class(l), maxBytes: size, from: from, end: w.end,
+		unshared: l.unshared, class: p.class(l), maxBytes: size, from: from, end: w.end, slot: w.slot,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
 	if l.Copy.Move != 0 && l.at.Next != nil {
@@ -312,9 +319,16 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 		f.missed = l.missed
 	}
 	if w.taken == 0 && p.mayStripe(l) {
-		f.stripeBytes = p.stripeBytes(l)
+		f.stripeBytes, f.aligned = p.stripeBytes(l), p.shares(l)
 	}
-	p.World.Send(grid.NodeID{Group: p.senders(l), Index: uint16(sender)}, grid.Bulk, f.frame())
+	switch to := (grid.NodeID{Group: p.senders(l), Index: uint16(sender)}); {
+	case !w.passed:
+		p.World.Send(to, grid.Bulk, f.frame())
+	case w.passer == int(p.Self.Index):
+		p.Loopback(f.passFrame(to))
+	default:
+		p.World.Send(grid.NodeID{Group: p.Self.Group, Index: uint16(w.passer)}, grid.Bulk, f.passFrame(to))
+	}
 }
 
 // startOver begins a copy again. Unless it is staged, the mirror has started by now, so one round will do.
@@ -432,40 +446,77 @@ func (p *Puller) turnAway(l *pull) {
 
 // Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
 func (p *Puller) Lost(peer grid.NodeID) {
+	if peer.Group == p.Self.Group {
+		p.passerFailed(int(peer.Index))
+	}
 	for _, l := range p.pulls {
-		if l.inFlight > 0 && p.senders(l) == peer.Group && l.replica == int(peer.Index) {
+		if l.inFlight > 0 && !l.passed && p.senders(l) == peer.Group && l.replica == int(peer.Index) {
 			p.refused(l, busy)
 		}
 	}
 	p.run()
 }
 
+// Queue is Receive from any goroutine. The time that a page then waits for Lane is not held against its sender.
+func (p *Puller) Queue(from grid.NodeID, frame []byte) {
+	cameAt := p.World.Elapsed()
+	p.queued.Add(1)
+	p.Lane.Do(func() {
+		p.queued.Add(-1)
+		p.lastCameAt = cameAt
+		p.Receive(from, frame)
+	})
+}
+
+// seenUpTo returns the time before which all frames that have come have been taken.
+func (p *Puller) seenUpTo(now time.Duration) time.Duration {
+	if p.queued.Load() > 0 {
+		return p.lastCameAt
+	}
+	return now
+}
+
 // Receive takes a grid.FramePage, which nobody else may use afterwards.
 func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	got, err := decodePage(frame[1:])
-	if err != nil {
+	switch {
+	case err != nil && from.Group == p.Self.Group:
+		p.passerFailed(int(from.Index))
+		p.run()
 		return
+	case err != nil || got.passed && from.Group != p.Self.Group:
+		return
+	case got.verdict == willing || got.verdict == unwilling:
+		p.takeProbesAnswer(from, got)
+		return
+	case got.passed: // from here on the passer is only a part of the link
+		from = got.origin
 	}
 	got.memory = frame
-	p.noteAnswer(from, got)
+	if got.verdict < pending { // the others are no sender's
+		p.noteAnswer(from, got)
+	}
 	if got.verdict == served && len(p.pulls) > 0 { // a page that is too late to be taken shows best what the link is like
 		p.end(from.Group).latency = p.World.Elapsed() - got.askedAt
 		p.noteArrival(from, got)
 	}
-	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
-		return p.senders(l) == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
-	})
-	if i < 0 {
+	l, w := p.windowOf(from, got)
+	if l == nil {
 		return
 	}
-	l := p.pulls[i]
+	if got.passed && got.verdict < pending && w == &l.window { // a peer may have named another sender
+		l.replica = int(from.Index)
+	}
 	switch {
-	case !l.expects(got):
-		p.receiveAhead(l, got)
-	case got.number < l.taken: // a repeat
+	case got.number < w.taken: // a repeat
+	case w.passed && p.passerRefused(l, w, got):
+	case w != &l.window:
+		p.receiveAhead(l, l.placeOf(w), got)
 	case !l.isNext(got, l.at.Next):
 		p.Event("page missing")
+		passed := l.passed
 		p.closeWindow(l)
+		l.direct = passed
 	case got.verdict == served:
 		p.take(l, got)
 	case got.verdict == equivalent && l.image.Pin != 0:
@@ -478,6 +529,20 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	} else {
 		p.run()
 	}
+}
+
+// windowOf finds the window that is waiting for a page, if any is.
+func (p *Puller) windowOf(sender grid.NodeID, got page) (*pull, *window) {
+	for _, l := range p.pulls {
+		if p.senders(l) != sender.Group {
+			continue
+		} else if l.expects(got) {
+			return l, &l.window
+		} else if i := slices.IndexFunc(l.ahead, func(s *nextStripe) bool { return s.expects(got) }); i >= 0 {
+			return l, &l.ahead[i].window
+		}
+	}
+	return nil, nil
 }
 
 func (p *Puller) take(l *pull, got page) {
@@ -493,7 +558,7 @@ func (p *Puller) write(l *pull, got page) {
 	defer world.Release(p.World, got.memory)
 	defer p.spend(p.class(l), world.SpareClock(p.World))
 	now := p.World.Elapsed()
-	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
+	l.heardAt, l.unknownTo, l.forgottenBy, l.turns, l.bypassing = now, 0, 0, 0, false
 	if l.holdsUpGroup() {
 		world.Hurry(p.World)
 	}

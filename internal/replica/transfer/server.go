@@ -98,6 +98,8 @@ func (s *Server) stocked() Shelf {
 
 func (s *Server) answer(from grid.NodeID, f fetch) {
 	switch {
+	case f.move != 0 && f.pages == 0:
+		s.answerProbe(from, f)
 	case f.move != 0:
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
 			if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
@@ -107,7 +109,11 @@ func (s *Server) answer(from grid.NodeID, f fetch) {
 			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
 				return page{verdict: unknown}
 			}
-			return s.serveMove(f, shelf)
+			p := s.serveMove(f, shelf)
+			if len(shelf.Offers) == 1 {
+				p.sparePercent = int(100 * s.Budget.Share(s.World.Elapsed()))
+			}
+			return p
 		})
 	case from.Group != s.Self.Group:
 		s.sendPages(from, f, func(*fetch, Shelf) page { return page{verdict: unknown} })
@@ -117,6 +123,18 @@ func (s *Server) answer(from grid.NodeID, f fetch) {
 		s.sendPages(from, f, s.serveStore)
 	}
 }
+
+// answerProbe says whether this replica would send stripes of a move, or to a peer whether it would pass them on.
+func (s *Server) answerProbe(from grid.NodeID, f fetch) {
+	shelf, p := s.stocked(), page{nonce: f.nonce, askedAt: f.askedAt, verdict: willing}
+	if _, offered := shelf.Offers[f.move]; shelf.Leading || from.Group != s.Self.Group && !offered {
+		p.verdict = unwilling
+	}
+	s.World.Send(from, grid.Bulk, p.frame())
+}
+
+// Leading returns the shelf's word on that. Any lane may ask.
+func (s *Server) Leading() bool { return s.stocked().Leading }
 
 func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	offer, offered := shelf.Offers[f.move]
@@ -257,7 +275,7 @@ func (s *Server) stripeEnd(f *fetch, offer host.Offer, changedBytes int64) []byt
 	if stripes < 2 {
 		return nil
 	}
-	s.splitter.Store = s.Store
+	s.splitter.Store, s.splitter.Aligned = s.Store, f.aligned
 	end, _ := s.splitter.SplitKey(offer.Space, f.from, int(offer.Bytes/stripes)) // reading the page meets any error again
 	return end
 }

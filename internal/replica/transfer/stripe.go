@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -14,7 +15,7 @@ import (
 // So the pages are still written in order, with one record of progress. No data depends on the second stripe: when it
 // is given up, its keys are asked for again. But a second sender that dies can cost a timeout. See journal/two-senders.md.
 //
-// A nextStripe is that second one.
+// A nextStripe is that second one, or any that follows it.
 type nextStripe struct {
 	window
 	sender int
@@ -32,60 +33,110 @@ func (p *Puller) stripeBytes(l *pull) int {
 	return max(1, p.Limits.PagesAhead.Get()*2/3) * p.fullPageBytes(l)
 }
 
-// openStripe chooses who is to send the stripe after the present one, once the end of that is known.
+// openStripe chooses who is to send the stripe after the last one, once the end of that is known. A shared stripe takes two hops, and
+// its passer has to send it many times, so several of those are under way.
 func (p *Puller) openStripe(l *pull) {
-	if l.end == nil || !p.mayStripe(l) {
+	last := l.windows()[len(l.ahead)]
+	if last.end == nil || !p.mayStripe(l) {
 		return
 	}
-	if l.partner %= p.replicas(l); l.partner == l.replica {
-		l.partner = (l.partner + 1) % p.replicas(l)
+	s := &nextStripe{next: last.end}
+	switch shares := p.shares(l); {
+	case shares && !p.Limits.StripesAhead.Reached(len(l.ahead)):
+		s.sender = p.nextSender(l)
+		s.slot, s.warm = l.stripes%slots, p.linkHasRoom(l, &s.window)
+	case !shares && len(l.ahead) == 0:
+		if l.partner %= p.replicas(l); l.partner == l.replica {
+			l.partner = (l.partner + 1) % p.replicas(l)
+		}
+		s.sender, s.warm = l.partner, l.finishedBy == 1<<l.partner && p.linkHasRoom(l, &s.window)
+	default:
+		return
 	}
-	l.ahead = &nextStripe{sender: l.partner, next: l.end}
-	l.ahead.warm = l.finishedBy == 1<<l.partner && p.linkHasRoom(l, &l.ahead.window)
+	l.ahead = append(l.ahead, s)
 }
 
-// mayAskAhead reports whether the second sender may be asked for another page.
+// windows returns the present one, and those of the stripes ahead.
+func (l *pull) windows() []*window {
+	all := append(make([]*window, 0, 1+len(l.ahead)), &l.window)
+	for _, s := range l.ahead {
+		all = append(all, &s.window)
+	}
+	return all
+}
+
+// placeOf returns where in pull.ahead a window is.
+func (l *pull) placeOf(w *window) int {
+	return slices.IndexFunc(l.ahead, func(s *nextStripe) bool { return &s.window == w })
+}
+
+// mayAskAhead reports whether another page may be asked for, of any stripe ahead.
 func (p *Puller) mayAskAhead(l *pull) bool {
-	s := l.ahead
-	if s == nil || s.taken > 0 && s.endsAt(s.next) {
+	return slices.ContainsFunc(l.ahead, func(s *nextStripe) bool { return p.mayAskFor(l, s) })
+}
+
+func (p *Puller) mayAskFor(l *pull, s *nextStripe) bool {
+	if s.taken > 0 && s.endsAt(s.next) {
 		return false
 	}
 	opening := s.warm && s.nonce == 0 // a second fetch must wait for the stripe's end to be known
 	return !p.Limits.PagesAhead.Exceeded(len(s.pages)+s.inFlight) && (s.inFlight == 0 || opening || s.taken > 0 && p.linkHasRoom(l, &s.window))
 }
 
-// receiveAhead takes a page from the second sender.
-func (p *Puller) receiveAhead(l *pull, got page) {
-	switch s := l.ahead; {
-	case got.number < s.taken: // a repeat
+// askAhead asks for the pages that are due of the stripes ahead, or only of those that have yet to be opened.
+func (p *Puller) askAhead(l *pull, unopened bool) {
+	for _, s := range l.ahead {
+		if s.nonce == 0 || !unopened {
+			p.ask(l, &s.window, s.sender, s.next, func() bool { return p.World.Elapsed() >= p.nextFetchAt(l) && p.mayAskFor(l, s) })
+		}
+	}
+}
+
+// receiveAhead takes a page of a stripe whose turn has yet to come.
+func (p *Puller) receiveAhead(l *pull, place int, got page) {
+	switch s := l.ahead[place]; {
 	case got.verdict == served && s.isNext(got, s.next):
 		p.count(l, &s.window, got)
-		s.pages, s.next = append(s.pages, got), got.Next
+		if s.pages, s.next = append(s.pages, got), got.Next; got.passed {
+			s.sender = int(got.origin.Index)
+		}
+		if got.number == 0 {
+			p.openStripe(l)
+		}
 	default:
-		p.dropAhead(l)
+		p.dropAhead(l, place)
 		l.partner++
+		if got.passed && got.verdict == busy { // that sender is out by now
+			p.openStripe(l)
+		}
 	}
 }
 
-func (p *Puller) dropAhead(l *pull) {
-	if l.ahead != nil {
-		p.charge(l, -l.ahead.charged)
-		l.ahead = nil
+// dropAhead gives up the stripes from a place on.
+func (p *Puller) dropAhead(l *pull, place int) {
+	for _, s := range l.ahead[place:] {
+		p.charge(l, -s.charged)
 	}
+	l.ahead = slices.Delete(l.ahead, place, len(l.ahead))
 }
 
-// endStripe goes on with the second stripe, and the two senders change places. If the second has died, that is now noticed
+// endStripe goes on with the next stripe, and two senders change places. If the next has died, that is now noticed
 // like the death of any sender.
 func (p *Puller) endStripe(l *pull) {
-	s := l.ahead
-	if l.finishedBy = 1 << l.replica; s == nil || s.nonce == 0 {
+	if l.finishedBy = 1 << l.replica; len(l.ahead) == 0 || l.ahead[0].nonce == 0 {
 		p.closeWindow(l)
 		return
 	}
 	p.Event("stripe taken from a second sender")
-	l.ahead, l.partner = nil, p.nextPartner(l)
-	p.closeWindow(l)
-	l.window, l.replica = s.window, s.sender
+	s := l.ahead[0]
+	if l.ahead = slices.Delete(l.ahead, 0, 1); !l.passed {
+		l.partner = p.nextPartner(l)
+	}
+	p.charge(l, -l.charged)
+	if l.window, l.replica = s.window, s.sender; p.shares(l) { // the next travels while this one is written
+		p.openStripe(l)
+		p.askAhead(l, true)
+	}
 	for _, got := range s.pages {
 		if p.write(l, got); l.nonce != s.nonce { // that was its last page, or the copy has failed
 			return

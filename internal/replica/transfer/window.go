@@ -31,6 +31,7 @@ type window struct {
 	silentSince time.Duration // when the last page came, or when one was asked for with none in flight
 	askedAt     time.Duration // of the last fetch
 	latencies   time.Duration // of the pages taken, from their fetches, in all
+	route
 }
 
 // A cursor is how far a sender has got in one receiver's window.
@@ -41,15 +42,16 @@ type cursor struct {
 	ended bool
 }
 
-// A reader is one copy of one receiver. It has one window at a time.
+// A reader is one copy of one receiver. It has one window at a time in each slot.
 type reader struct {
 	node grid.NodeID
 	move grid.MoveID // or 0 for the whole store
+	slot uint64
 }
 
 // sendPages answers a fetch with those of its pages that have not been sent, or with a refusal.
 func (s *Server) sendPages(to grid.NodeID, f fetch, serve func(*fetch, Shelf) page) {
-	who, end := reader{to, f.move}, f.first+f.pages
+	who, end := reader{to, f.move, f.slot}, f.first+f.pages
 	c, known := s.cursors[who]
 	if c.nonce != f.nonce || c.sent < f.first {
 		c = cursor{nonce: f.nonce, sent: f.first, next: f.from}
@@ -89,7 +91,9 @@ func (s *Server) forgetEndedMoves() {
 }
 
 // expects reports whether a page is an answer to this window, which is waiting for one.
-func (w *window) expects(got page) bool { return w.inFlight > 0 && w.nonce == got.nonce }
+func (w *window) expects(got page) bool {
+	return w.inFlight > 0 && w.nonce == got.nonce && w.passed == got.passed
+}
 
 // isNext reports whether a page is the one that comes next, which starts at a key.
 func (w *window) isNext(got page, from []byte) bool {
@@ -98,6 +102,9 @@ func (w *window) isNext(got page, from []byte) bool {
 
 // count notes that a window's next page has come.
 func (p *Puller) count(l *pull, w *window, got page) {
+	if w.passed {
+		got.rest = p.sharedRest(l, got)
+	}
 	if l.Copy.Move != 0 {
 		p.heed(l, got)
 		p.shareRate(l, len(got.Pairs))
@@ -107,6 +114,9 @@ func (p *Puller) count(l *pull, w *window, got page) {
 	w.taken, w.inFlight, w.charged, w.silentSince = w.taken+1, w.inFlight-1, w.charged-expected, p.World.Elapsed()
 	if w.latencies += w.silentSince - got.askedAt; got.number == 0 {
 		w.end = got.end
+	}
+	if w.passed {
+		p.countPassed(l, w, got)
 	}
 }
 
@@ -130,13 +140,16 @@ func (p *Puller) hasRoom(l *pull) bool {
 // closeWindow gives up the pages in flight.
 func (p *Puller) closeWindow(l *pull) {
 	p.charge(l, -l.charged)
-	p.dropAhead(l)
+	p.dropAhead(l, 0)
 	l.window = window{}
 }
 
 // timeoutAt returns when a copy gives up the pages in flight, unless one comes. Behind the pages of other copies, a page may take
 // longer than FetchTimeout, so it is given twice as long as the last from that group took. A slow link may need yet more: see link.go.
 func (p *Puller) timeoutAt(l *pull) time.Duration {
+	if l.passed && !l.heard {
+		return l.silentSince + p.passersPatience()
+	}
 	e, doublings := p.end(p.senders(l)), min(3, l.refusals/p.replicas(l))
 	if l.Unavailable { // most senders are down, and one that comes back must soon have its turn. A slow one shows itself by a late page
 		doublings = 0

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math/big"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -19,6 +20,9 @@ const (
 // stripe that is as wide as its last. That fits if the keys are spread evenly. One lane at a time may use it.
 type Splitter struct {
 	Store *Store
+	// Aligned makes a stripe end at the simplest key beyond its first quarter: the one with the fewest bits. Stripes that begin at
+	// different keys, or that different replicas have measured, then soon end at the same ones.
+	Aligned bool
 
 	from, end []byte // of the last stripe
 }
@@ -29,13 +33,45 @@ func (r *Splitter) SplitKey(sp SpaceID, from []byte, size int) (end []byte, err 
 	s := r.Store
 	if size <= estimateAbove {
 		page, err := s.ReadPage(sp, from, size)
-		page.Release()
-		return page.Next, err
+		defer page.Release()
+		if !r.Aligned || page.Next == nil {
+			return page.Next, err
+		}
+		key, _, rest, _ := cutPair(page.Pairs)
+		for len(rest) > len(page.Pairs)*3/4 {
+			key, _, rest, _ = cutPair(rest)
+		}
+		return simplest(key, page.Next), err
 	}
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.leave()
+	if end, err = r.estimate(sp, from, size); end == nil || !r.Aligned {
+		return end, err
+	}
+	aligned := simplest(midpoint(from, midpoint(from, end)), end)
+	if held, err := s.db.EstimateDiskUsage(appendDataKey(nil, sp, from), appendDataKey(nil, sp, aligned)); err != nil || held < uint64(size)/5 {
+		return end, nil // the keys are far from evenly spread
+	}
+	return aligned, nil
+}
+
+// simplest returns the key with the fewest bits that is above low, and not above high.
+func simplest(low, high []byte) []byte {
+	for i, digit := range high {
+		if i < len(low) {
+			digit ^= low[i]
+		}
+		if digit != 0 {
+			return append(bytes.Clone(high[:i]), high[i]&(0xff<<(bits.Len8(digit)-1)))
+		}
+	}
+	return high
+}
+
+func (r *Splitter) estimate(sp SpaceID, from []byte, size int) (end []byte, err error) {
+	s := r.Store
 	rest := dataRange(sp, from)
 	if left, err := s.db.EstimateDiskUsage(rest.Start, rest.End); err != nil || left <= uint64(size)*5/4 {
 		return nil, s.fail(err)

@@ -8,6 +8,42 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Replicas that have fetched a stripe from different senders must come to ask for the same stripes again.
+func TestAlignedStripesFromDifferentKeysSoonEndTogether(t *testing.T) {
+	const keys, valueBytes = 16_000, 4 << 10
+	for name, keyOf := range map[string]func(n int) []byte{
+		"binary":  func(n int) []byte { return be.AppendUint32([]byte("k"), uint32(n)) },
+		"decimal": func(n int) []byte { return fmt.Appendf(nil, "accounts/by-number/%06d", n) },
+	} {
+		s, err := Open(vfs.NewMem(), "store", Options{})
+		must(t, err)
+		defer s.Close()
+		for n := range keys {
+			s.Set(1, keyOf(n), make([]byte, valueBytes))
+		}
+		checkpoint(t, s, 1)
+		for _, size := range []int{estimateAbove / 4, estimateAbove + 1} {
+			reached := map[string]bool{}
+			for _, first := range []int{0, 77, 333, 801} {
+				own, splitter := 0, Splitter{Store: s, Aligned: true}
+				for from := keyOf(first); from != nil && !reached[string(from)]; own++ {
+					end, err := splitter.SplitKey(1, from, size)
+					must(t, err)
+					page, err := (&Pager{Store: s}).ReadStripe(1, from, end, 1<<30)
+					must(t, err)
+					if got := len(page.Pairs); got > size*3/2 || end != nil && got < size/5 {
+						t.Fatalf("%s keys: the stripe from %q to %q has %d bytes, not about %d", name, from, end, got, size)
+					}
+					reached[string(from)], from = true, end
+				}
+				if first != 0 && own > 4 {
+					t.Errorf("%s keys, stripes of %d bytes: from key %d on, %d stripes were no other's", name, size, first, own)
+				}
+			}
+		}
+	}
+}
+
 func TestStripesCoverASpaceInPiecesOfAboutTheirSize(t *testing.T) {
 	const keys, valueBytes = 8_000, 4 << 10
 	for name, keyOf := range map[string]func(n int) []byte{

@@ -13,6 +13,9 @@ import (
 //
 // A service has two keys, and a page has one. Any index of the source's log may be a checkpoint of the replica that
 // serves a page. The copy's sum is never taken by a scan: it is kept up, by adding each pair that lands and subtracting the one that it replaces.
+//
+// A peer may have fetched a page earlier, for any round of its own, and pass that on however late. It may also lose it or damage it. The
+// source can always be asked instead.
 
 func TestRoundsAndStagingGiveAnExactCopy(t *testing.T) {
 	for _, staged := range []bool{false, true} {
@@ -23,9 +26,16 @@ func TestRoundsAndStagingGiveAnExactCopy(t *testing.T) {
 	}
 }
 
+func TestPagesThatAPeerPassesOnGiveAnExactCopy(t *testing.T) {
+	r := model.Search(rounds{passing: true}, startRounds(false))
+	if t.Log(r); r.Finding != "" {
+		t.Fail()
+	}
+}
+
 func TestEachRuleOfRoundsIsNeeded(t *testing.T) {
-	for _, without := range []rule{fromOldest, subtracting, exactRound, pastNewest, withholding, earlyNear} {
-		r := model.Search(rounds{without}, startRounds(true))
+	for _, without := range []rule{fromOldest, subtracting, exactRound, pastNewest, withholding, earlyNear, sameRound} {
+		r := model.Search(rounds{without, without == sameRound}, startRounds(true))
 		if t.Logf("without the rule that %s: %v", without, r); r.Finding == "" {
 			t.Fail()
 		}
@@ -39,6 +49,7 @@ const (
 	pastNewest  rule = "a copy is verified only once the writes have passed its newest page"
 	withholding rule = "a staged move never says that little is left"
 	earlyNear   rule = "the source believes the destination that a staged move is to be finished"
+	sameRound   rule = "a page is passed on only to a fetch of its own round"
 )
 
 const lastIndex = 4 // of the source's log, which starts at 1
@@ -51,7 +62,10 @@ type (
 func sumOfPair(key, value int8) pairSum { return pairSum(value) << (6 * key) }
 func (p pairs) sum() pairSum            { return sumOfPair(0, p[0]) + sumOfPair(1, p[1]) }
 
-type rounds struct{ without rule }
+type rounds struct {
+	without rule
+	passing bool // a peer has pages. Then none lands wrong, or there would be too many states
+}
 
 type copyState struct {
 	history         [lastIndex + 1]pairs
@@ -67,8 +81,24 @@ type copyState struct {
 	sum                         pairSum
 	next, since, oldest, newest int8 // as in store.Progress
 	through                     int8
-	spoiled                     bool // a page has had a wrong value
+	kept                        keptPage // by a peer
+	spoiled                     bool     // a page has had a wrong value
 	broken                      string
+}
+
+// A keptPage has no index if there is none.
+type keptPage struct{ key, since, index int8 }
+
+// page returns what a key's value is once the source's page of an index has landed, in a round that began at since.
+func (s *copyState) page(key, since, index int8) int8 {
+	value, changed := s.history[index][key], since == 0
+	for _, earlier := range s.history[since:index] {
+		changed = changed || earlier[key] != value
+	}
+	if !changed {
+		return s.copy[key]
+	}
+	return value
 }
 
 func startRounds(staged bool) copyState {
@@ -147,15 +177,18 @@ func (r rounds) Next(from *copyState, yield func(roundStep, *copyState)) {
 		}
 	}
 	for index := max(1, from.since); index <= from.index; index++ {
-		value, changed := from.history[index][from.next], from.since == 0
-		for _, earlier := range from.history[from.since:index] {
-			changed = changed || earlier[from.next] != value
+		offer(fetches, "a page lands", func() { r.takePage(s, index, from.page(from.next, from.since, index)) })
+		offer(fetches && !from.spoiled && !r.passing, "a wrong page lands", func() { s.spoiled = true; r.takePage(s, index, lastIndex+1) })
+	}
+	for since := range from.index + 1 {
+		for key := range int8(2) {
+			offer(fetches && r.passing && from.kept.index == 0, "a peer fetches a page", func() { s.kept = keptPage{key, since, from.index} })
 		}
-		if !changed {
-			value = from.copy[from.next]
-		}
-		offer(fetches, "a page lands", func() { r.takePage(s, index, value) })
-		offer(fetches && !from.spoiled, "a wrong page lands", func() { s.spoiled = true; r.takePage(s, index, lastIndex+1) })
+	}
+	if k := from.kept; k.index != 0 {
+		fits := fetches && k.key == from.next && (k.since == from.since || r.without == sameRound && k.index >= from.since)
+		offer(fits, "the peer passes its page on", func() { r.takePage(s, k.index, from.page(k.key, k.since, k.index)) })
+		offer(true, "the peer loses its page, or its checksum fails", func() { s.kept = keptPage{} })
 	}
 	offer(fetches, "the copy is lost", func() { s.erase() })
 	offer(!from.ordered, "the registry finishes the move", func() { s.ordered, s.orderAtSource, s.orderAtTarget = true, true, true })

@@ -94,7 +94,7 @@ func withStrayValue(frame []byte) []byte {
 	}
 	// A checksum of the page's head and its pairs comes first, and shows where the one ends.
 	sum := func(frame []byte, pairs int) []byte {
-		return wire.Fixed(nil, xxh3.HashSeed(frame[pairs:], xxh3.Hash(frame[9:pairs])))
+		return wire.Fixed(nil, xxh3.Hash(frame[pairs:])^xxh3.HashSeed(frame[9:pairs], 1))
 	}
 	for pairs := 9; pairs < at; pairs++ {
 		if bytes.HasPrefix(frame[1:], sum(frame, pairs)) {

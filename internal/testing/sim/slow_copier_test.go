@@ -152,6 +152,7 @@ func withASlowCopier(t *testing.T, services, bytes int, run func(s *simulation, 
 		follower.tuning.PageBytes = tinyPageBytes
 		s.reboot(follower)
 		s.await(waitLimit, s.unreadyReplicas)
+		s.Cut(func(from, _ grid.NodeID) bool { return from == follower.id }).Only = grid.FramePass // its peers' pages are not tiny
 		follower.hardware.Latency = 200 * time.Millisecond
 		run(s, follower, movers)
 	})

@@ -162,8 +162,10 @@ func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T
 			m.excused = true
 			m.damageLiveCopy(id)
 		}
-		fetched := s.countPages()
-		s.await(3*waitLimit, func() string { return unless(*fetched > 3*900<<10, "the damage has not been found") })
+		fetched, passed := s.countPages(), s.countPassed()
+		s.await(3*waitLimit, func() string {
+			return unless(*fetched+passed[0]+passed[1]+passed[2] > 3*900<<10, "the damage has not been found")
+		})
 		s.await(waitLimit, s.unreadyReplicas)
 		s.expect(s.move(mover, 1).Id == id, "the staged move was dropped")
 	})

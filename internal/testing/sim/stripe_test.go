@@ -14,7 +14,7 @@ import (
 func TestACopyFromTwoSendersOutlivesEither(t *testing.T) {
 	const stateBytes, stripeBytes, replicas = 4 << 20, 128 << 10, 5
 	shape := calm(2, replicas)
-	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10) }
+	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10); l.Transfer.LoneBytes.Set(1) }
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
 		t.PageBytes, t.CopyBytesPerSecond = 1<<10, 2<<20
@@ -47,7 +47,7 @@ func TestACopyFromTwoSendersOutlivesEither(t *testing.T) {
 func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
 	const stateBytes, replicas = 4 << 20, 5
 	shape := calm(2, replicas)
-	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10) }
+	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10); l.Transfer.LoneBytes.Set(1) }
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
 		t.PageBytes, t.CopyBytesPerSecond = 1<<10, 0

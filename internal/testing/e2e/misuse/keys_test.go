@@ -119,7 +119,7 @@ func fetching(move uint64) []byte {
 	b = wire.Fixed(wire.Uint(wire.Fixed(b, 0), 0), 0)
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(wire.Uint(b, 0), 0), true), false), false)
 	b = wire.Uint(wire.Bytes(wire.Bytes(wire.Uint(wire.Fixed(b, 0), 1<<20), ""), ""), 0)
-	return wire.Uint(wire.Uint(b, 0), 0)
+	return wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, 0), 0), false), 0)
 }
 
 func (s *site) await(what string, holds func() bool) {

@@ -1,6 +1,31 @@
 package main
 
 var mutants = []mutant{
+	{"pass-on-a-page-of-another-round", []edit{{
+		"internal/replica/transfer/passer.go",
+		"round := roundID{f.move, f.since}",
+		"round := roundID{f.move, 0}",
+	}}},
+	{"sum-a-passed-page-anew", []edit{{
+		"internal/replica/transfer/transfer.go",
+		"if pairsSum == 0 {",
+		"if true {",
+	}}},
+	{"ask-a-silent-passer-again", []edit{{
+		"internal/replica/transfer/sharing.go",
+		"p.strikeOff(p.Self.Group, l.passer)",
+		"",
+	}}},
+	{"keep-a-slow-passer", []edit{{
+		"internal/replica/transfer/sharing.go",
+		"slow = r.usual != 0 && p.isSlow(r, wait)",
+		"slow = false",
+	}}},
+	{"run-ahead-of-the-majority", []edit{{
+		"internal/replica/transfer/passer.go",
+		"case p.Limits.LeadStripes.Reached(lead):",
+		"case lead < 0:",
+	}}},
 	{"believe-a-result-below-its-floor", []edit{{
 		"internal/gateway/router/queries.go",
 		"case from.Index < q.floor:",

@@ -13,6 +13,11 @@ const simPackage = "./internal/testing/sim"
 
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
+	"pass-on-a-page-of-another-round":        {"./internal/replica/transfer", "TestAPasserSharesOnlyThePagesOfOneRound"},
+	"sum-a-passed-page-anew":                 {"./internal/replica/transfer", "TestDamageInAPassersMemoryShows"},
+	"run-ahead-of-the-majority":              {"./internal/replica/transfer", "TestAPasserKeepsItsPeersNearTheMajority"},
+	"ask-a-silent-passer-again":              {simPackage, "TestACopyOutlivesAPasser"},
+	"keep-a-slow-passer":                     {simPackage, "TestACopyOutlivesAPasser"},
 	"believe-a-result-below-its-floor":       {simPackage, "TestAFollowerThatIsBehindAnswersNoQuery"},
 	"take-a-read-index-from-a-minority":      {simPackage, "TestAFormerLeaderThatWasPausedGivesNoStaleAnswer"},
 	"take-a-read-index-from-an-old-disk":     {simPackage, "TestARestoredOldDiskGivesNoReadIndex"},

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
 )
 
 // Weather is what the network does to frames. Chances are for each frame.
@@ -35,12 +36,13 @@ type link struct {
 
 // A Cut silently loses the frames on some links, in one direction or both.
 type Cut struct {
+	Only  grid.FrameKind // or 0 for frames of all kinds
 	loses func(from, to grid.NodeID) bool
 }
 
 // Cut loses every frame for which loses is true, until Mend.
 func (u *Universe) Cut(loses func(from, to grid.NodeID) bool) *Cut {
-	cut := &Cut{loses}
+	cut := &Cut{loses: loses}
 	u.cuts = append(u.cuts, cut)
 	return cut
 }
@@ -53,8 +55,19 @@ func (u *Universe) Mend(cut *Cut) {
 // MendAll ends every cut.
 func (u *Universe) MendAll() { u.cuts = nil }
 
-func (u *Universe) isCut(from, to grid.NodeID) bool {
-	return slices.ContainsFunc(u.cuts, func(c *Cut) bool { return c.loses(from, to) })
+func (u *Universe) isCut(from, to grid.NodeID, kind grid.FrameKind) bool {
+	return slices.ContainsFunc(u.cuts, func(c *Cut) bool { return (c.Only == 0 || c.Only == kind) && c.loses(from, to) })
+}
+
+// detoursCut reports whether a frame asks a peer for the pages of a replica from which its sender is cut off. Such cuts are
+// there to keep a move's copy from a replica, so they stop that too.
+func (u *Universe) detoursCut(from grid.NodeID, frame []byte) bool {
+	if grid.FrameKind(frame[0]) != grid.FramePass {
+		return false
+	}
+	r := wire.Read(frame[1:])
+	origin := grid.NodeID{Group: grid.GroupID(r.Uint()), Index: uint16(r.Uint())}
+	return u.isCut(from, origin, grid.FrameFetch) || u.isCut(origin, from, grid.FramePage)
 }
 
 func (u *Universe) send(sender *Life, l link, frame []byte) {
@@ -69,7 +82,7 @@ func (u *Universe) send(sender *Life, l link, frame []byte) {
 	if u.Tap != nil {
 		u.Tap(l.from, l.to, frame)
 	}
-	if u.isCut(l.from, l.to) || u.Chance(u.Weather.Loss) {
+	if u.isCut(l.from, l.to, grid.FrameKind(frame[0])) || u.detoursCut(l.from, frame) || u.Chance(u.Weather.Loss) {
 		return
 	}
 	if len(frame) > grid.MaxFrameBytes {
@@ -123,7 +136,7 @@ func (l *Life) RoundTrip(peer grid.NodeID) time.Duration {
 // Hangup tells a node that its connection to a peer has broken, whether or not that is so.
 func (u *Universe) Hangup(node, peer grid.NodeID) {
 	u.After(u.Between(100*time.Microsecond, 5*time.Millisecond), func() {
-		if life := u.lives[node]; life != nil && !u.isCut(peer, node) {
+		if life := u.lives[node]; life != nil && !u.isCut(peer, node, 0) {
 			life.inbox.Do(func() { life.node.Lost(peer) })
 		}
 	})

@@ -1,0 +1,40 @@
+# A source sends each byte once
+
+**The problem.** Each of a destination's seven replicas fetched its own copy, so the source read, encoded and sent each byte seven times. In a cooling order that is the group with no time to spare.
+On [the full grid](where-the-time-goes.md) a hot group had 2.9 GiB to send for 415 MiB of services, its senders made the receivers rest after nearly every page, and 499 moves took 46 s.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| A chain: each replica passes the pages that it has fetched to the next | Every link is used evenly. But all behind a slow replica go at its pace, a page takes seven hops, and each hop waits for its turn behind calls. |
+| A late replica reads a peer's landed copy | It never touches the source. But up to 256 MiB have not landed, the peer reads and encodes them again, and such a page is of no single index. |
+| The source pushes each stripe to one replica, which sends it to all | It needs acknowledgements and timers at both, beside the receiver's own. |
+| The page is the finished table | [It gains little](tables-in-one-pass.md) but for tiny values: building is 0.2 s of a receiver's 2.1 for each GiB, and a peer's index and filter would have to be checked, which is what building costs. A table has 32 MiB, too much for a stripe. And one that a passer has built can't keep the source's checksum. |
+| **For each stripe, one follower of the destination is a cache in front of the source** | [`passer.go`](../internal/replica/transfer/passer.go) and [`sharing.go`](../internal/replica/transfer/sharing.go). |
+
+A passer knows nothing of its own replica's copy, so a full or slow disk there holds up nobody, and it has no timeouts. To a puller it is a part of the link: windows, rounds, refusals and resuming are as they were.
+The model needed one rule more: a page is passed on only to a fetch of its own round.
+
+## What it takes to stay together
+
+| trouble | rule |
+|---|---|
+| Seven replicas must pick the same passer, with no message | The highest hash of the move, the stripe's first key and the replica's index wins. |
+| One that has fetched a stripe directly gets another end for it, and would never again ask for the same stripes as its peers | A shared stripe ends at the key with the fewest bits beyond its first quarter. Different starts meet again within four stripes. |
+| Over 4 GB, replicas whose speeds differ by a tenth drift further apart than any cache holds | One that is three of a passer's stripes ahead of the majority waits, for at most 2 s. One that is behind what is kept goes to the source. |
+| Stripes go to all in turn, so a dead or slow replica would cost a timeout again and again | It is out until it has answered a probe in good time. A passer answers a first fetch at once, so its silence costs 100 ms, and is not taken for the source's. |
+| A passer's memory is bad | The pairs keep the source's checksum. |
+
+In the simulation, with one passer of six killed, cut off, slow or damaging its pages at each step, the source sends 1.0 to 1.2 times the state, and a majority has its copies at most 0.6 s later.
+
+**What is weaker.** All copies now have the same pages. So a replica of the source that sends wrong pairs under a right checksum spoils all seven, where it spoiled up to four, and the move is aborted.
+
+## Wrong guesses
+
+- Rounding within a stripe's second half is enough for binary keys. With decimal ones, stripes of 200 keys that began at odd hundreds never met those at even ones.
+- A window asks for more pages than its stripe has. The passer had forgotten the finished stripe, said so, and the receiver threw the stripe away. The source sent 1.8 times the state.
+- The time that a page waited for the receiver's own lane was held against its passer.
+- Many scenarios keep a copy from a replica by cutting it off from the source, and it now got the copy from its peers. So in the simulation such a cut also loses the requests for that source's pages.
