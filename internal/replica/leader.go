@@ -24,6 +24,7 @@ type leader struct {
 	reads        reads
 	freezes      freezes
 	sharer       sharer
+	strain       strain
 	answerHold   *answerHold // of the last backup that has asked for one, or nil
 
 	succession succession
@@ -91,6 +92,7 @@ func (l *leader) tick() {
 	l.observations.review()
 	l.reviewFreezes()
 	l.reviewShare()
+	l.reviewStrain()
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.proposer.tick()

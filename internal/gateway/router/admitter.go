@@ -26,6 +26,7 @@ type admitter struct {
 	watched   []*groupQueue // all that are not calm
 	sampledAt time.Duration
 	relief    relief
+	strains   strains
 
 	overloaded atomic.Pointer[map[grid.GroupID]float64] // for other goroutines
 }
@@ -207,6 +208,7 @@ func (a *admitter) beginOverload(q *groupQueue) {
 func (a *admitter) sample(now time.Duration) (began []string) {
 	part := min(1, float64(a.limits.DelayTarget.Get())/float64(now-a.sampledAt))
 	a.sampledAt = now
+	a.forgetStrains(now)
 	for _, t := range a.tenants {
 		t.traffic.Measure(now)
 	}
@@ -228,7 +230,10 @@ func (a *admitter) sample(now time.Duration) (began []string) {
 		if q.sample = (admission.Sample{Waiting: s.Waiting}); s.Refused {
 			q.refusedAt = now
 		}
-		if q.controller.Observe(now, s, a.policy()); q.overloaded() {
+		if q.controller.Observe(now, s, a.policy()); !q.overloaded() && a.outlasts(q.group, s.Delay) {
+			q.controller.Declare(now)
+		}
+		if q.overloaded() {
 			q.cap.Adjust(part)
 			if q.tenant.avoid.Add(q.group); !was {
 				a.beginOverload(q)

@@ -84,7 +84,7 @@ func (t *tracker) settle(c *call, a *grid.Answer) {
 			}
 			c.sentAt, c.takenAt, c.outcomeMayBeLost = t.now, cmp.Or(c.takenAt, t.now), false
 			t.reviewBy(c, t.now+t.takenWait(c))
-			t.unparkNext(c, c.avoided || c.service.groupQueue.tenant.avoid == 0)
+			t.unparkNext(c, c.avoided || t.admitter.avoided(c.service.groupQueue.tenant) == 0)
 		}
 	default:
 		if c.closeAttempt(a.Attempt) {

@@ -9,15 +9,15 @@ import (
 )
 
 // A call is refused at the tail of its service's queue, if it would not begin in time for its caller, or if it would be held while
-// its group is overloaded (admitter.go). A service with no window is refused no call here, and neither is one whose group is down: how
-// fast it will be served then is not known. A call that would only wait at some other service is refused too: see onward.go.
+// its group is overloaded (admitter.go). A service with no window is refused no call here unless its group is strained (strain.go), and neither
+// is one whose group is down: how fast it will be served then is not known. A call that would only wait at some other service is refused too: see onward.go.
 
 // turnAway decides whether a new call is refused, and if so says how. Old says that it counts as old work: see claims.go.
 // Awaited says that an accepted call waits for it.
 func (t *tracker) turnAway(id flowID, in *Call, old, awaited bool) (o Outcome, refused bool) {
 	s := id.service
 	onward := s.lead.expected(in.Method)
-	if !s.window.Limited() && t.holes.none() && onward == nil || in.Received == in.Number {
+	if !s.window.Limited() && t.holes.none() && onward == nil && t.admitter.strains.shedding == 0 || in.Received == in.Number {
 		return o, false
 	}
 	hole := t.holes.find(id)
@@ -46,7 +46,13 @@ func (t *tracker) turnAway(id flowID, in *Call, old, awaited bool) (o Outcome, r
 
 // overloaded reports whether a new call would wait too long, and by about how much.
 func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Duration, overloaded bool) {
-	if !s.window.Limited() || t.links.down(s.group) {
+	if s.group == nil || t.links.down(s.group) {
+		return 0, false
+	}
+	if strain := t.admitter.strains.of(s.group.id); !old && strain.shuns() {
+		return t.limits.DelayTolerance.Get(), true
+	}
+	if !s.window.Limited() {
 		return 0, false
 	}
 	left := max(in.Timeout, in.Patience)

@@ -51,7 +51,7 @@ func (t *tracker) resendTakenSoon(g *group) {
 // add to the load. So would one to a group that is down, which finds the first attempt when it comes back.
 func (t *tracker) seemsLost(c *call) bool {
 	s := c.service
-	if s.group.overdue(t.now-c.sentAt) < c.backoff {
+	if s.group.overdue(t.now-c.sentAt)-t.admitter.strains.of(s.group.id).logWait() < c.backoff {
 		return false
 	}
 	silent := t.now-max(s.answeredAt, s.group.backAt) >= c.backoff && !t.behindOldAttempts(c)

@@ -164,6 +164,10 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			g.answerFrames[from.Index]++
 			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
 			r.tracker.paceBy(g, r.tracker.takeAnswers(g, content))
+		case grid.FrameStrain:
+			if wait, ok := grid.DecodeStrain(content); ok && g.leads(from.Index) && g.id < grid.MaxGroups {
+				r.admitter.noteStrain(g.id, r.now, wait)
+			}
 		case grid.FrameInstructions:
 			r.takeInstructions(g, content)
 		case grid.FrameResults:

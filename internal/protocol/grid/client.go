@@ -61,6 +61,22 @@ func (s *GroupSet) Add(g GroupID) { *s |= 1 << (g % 64) }
 // Has reports whether a group may have been added.
 func (s GroupSet) Has(g GroupID) bool { return s&(1<<(g%64)) != 0 }
 
+// A GroupList holds exactly the groups that were added, in two bytes each.
+type GroupList []byte
+
+// Add adds a group.
+func (l *GroupList) Add(g GroupID) { *l = append(*l, byte(g), byte(g>>8)) }
+
+// Has reports whether a group has been added.
+func (l GroupList) Has(g GroupID) bool {
+	for ; len(l) >= 2; l = l[2:] {
+		if GroupID(l[0])|GroupID(l[1])<<8 == g {
+			return true
+		}
+	}
+	return false
+}
+
 // An OnwardWait says where the calls that a handler has made will wait longest, if that is long.
 type OnwardWait struct {
 	Wait  time.Duration // to the microsecond, or 0
@@ -86,6 +102,7 @@ type ClientCall struct {
 	Deadline  Time          // the wall time after which it is rejected instead of begun, or 0
 	Waited    time.Duration // since an earlier attempt was Taken, which counts toward MaxGapWait
 	Avoid     GroupSet      // the overloaded groups: it is refused rather than add to a backlog there, or wait for a lower number
+	Shun      GroupList     // some of those, whose logs have a backlog: it is refused rather than call any service there
 	Method    []byte        // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
 	Body      []byte
 }
@@ -137,6 +154,7 @@ const (
 	hasEra      = 1 << 16
 	hasAvoid    = 1 << 17
 	hasInstance = 1 << 18
+	hasShun     = 1 << 23
 )
 
 // Append encodes c as a message of KindClientCall.
@@ -152,6 +170,9 @@ func (c *ClientCall) Append(b []byte) []byte {
 	if len(c.Instance) > 0 {
 		gateway |= hasInstance
 	}
+	if len(c.Shun) > 0 {
+		gateway |= hasShun
+	}
 	if b = c.appendAttempt(wire.Uint(b, gateway)); c.Era != 0 {
 		b = wire.Uint(b, c.Era)
 	}
@@ -160,6 +181,9 @@ func (c *ClientCall) Append(b []byte) []byte {
 	}
 	if len(c.Instance) > 0 {
 		b = wire.Bytes(b, c.Instance)
+	}
+	if len(c.Shun) > 0 {
+		b = wire.Bytes(b, c.Shun)
 	}
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
@@ -184,6 +208,9 @@ func (c *ClientCall) Decode(b []byte) error {
 	}
 	if c.Instance = nil; gateway&hasInstance != 0 {
 		c.Instance = r.Bytes()
+	}
+	if c.Shun = nil; gateway&hasShun != 0 {
+		c.Shun = r.Bytes()
 	}
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())

@@ -2,6 +2,7 @@ package grid
 
 import (
 	"math"
+	"time"
 
 	"meridian/internal/protocol/wire"
 )
@@ -58,6 +59,19 @@ const (
 
 // FrameInstructions holds outside.Instructions for a gateway.
 const FrameInstructions FrameKind = 15
+
+// FrameStrain tells a gateway that its sender leads a group which goes at the pace of a slow follower.
+const FrameStrain FrameKind = 40
+
+// StrainFrame encodes a FrameStrain, with how long an input waits for that group's log.
+func StrainFrame(wait time.Duration) []byte { return wire.Uint([]byte{byte(FrameStrain)}, wait) }
+
+// DecodeStrain takes a FrameStrain without its first byte.
+func DecodeStrain(content []byte) (wait time.Duration, valid bool) {
+	r := wire.Read(content)
+	wait = time.Duration(min(r.Uint(), uint64(MaxSpan)))
+	return wait, r.Err() == nil
+}
 
 // AnyGateway takes the place of a gateway's index, for a frame that goes to one of the leader's choice, and is never sent again.
 const AnyGateway = EveryGateway - 1

@@ -23,6 +23,7 @@ type batching struct {
 	last      uint64 // the log's last index, at the last tick
 	commit    uint64
 	steadiest []uint16
+	sparing   bool
 	waiting   bool // for the batch timer
 }
 
@@ -32,6 +33,12 @@ func (n *Node) Busy() bool { return n.batching.busy && n.Leading() }
 // Steadiest returns a leader's followers that are near and in touch. Those that have gone longest without dawdling come first.
 func (n *Node) Steadiest() []uint16 { return n.batching.steadiest }
 
+// SetSparing says whether the follower that dawdles most is to be left out of those, so that it is given no work for others.
+func (n *Node) SetSparing(sparing bool) { n.batching.sparing = sparing }
+
+// dawdleTicks is over about how many ticks a follower's dawdling is counted.
+const dawdleTicks = 64
+
 // chooseBatched is called at each tick.
 func (n *Node) chooseBatched() {
 	t, match, now := &n.batching, n.matches(), n.World.Elapsed()
@@ -39,10 +46,14 @@ func (n *Node) chooseBatched() {
 	for step := 1; step < n.Replicas; step++ { // as they would campaign
 		i := (int(n.Self.Index) + step) % n.Replicas
 		p := &n.peers[i]
+		late := match[i] < t.commit || p.hashed < t.commit
+		if p.dawdles -= p.dawdles / dawdleTicks; late && n.Live(i) {
+			p.dawdles++
+		}
 		switch {
 		case !n.Live(i) || !p.flowing:
 			p.dawdledAt = now + 2 // the very last
-		case match[i] < t.commit || p.hashed < t.commit:
+		case late:
 			p.dawdledAt = now + 1
 		case n.far(i):
 			p.dawdledAt = now
@@ -57,6 +68,10 @@ func (n *Node) chooseBatched() {
 		n.peers[i].batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
 	t.steadiest = slices.DeleteFunc(order, func(i uint16) bool { return !n.Live(int(i)) || n.far(int(i)) })
+	if t.sparing && len(t.steadiest) > 0 {
+		slowest := slices.MaxFunc(t.steadiest, func(a, b uint16) int { return cmp.Compare(n.peers[a].dawdles, n.peers[b].dawdles) })
+		t.steadiest = slices.DeleteFunc(t.steadiest, func(i uint16) bool { return i == slowest })
+	}
 	n.chooseRelays(before)
 }
 

@@ -116,6 +116,7 @@ type peer struct {
 	paired       bool          // see relays.go
 	via          int           // the one of its pair that is sent the appends of both
 	dawdledAt    time.Duration
+	dawdles      float64     // the ticks at which it has, which fade
 	held         *pb.Message // an append that has been kept back
 	heldBytes    int
 	awaited      uint64 // see AwaitCommit

@@ -41,6 +41,18 @@ func (t *handler) longestOnwardWait(in grid.GroupSet) (longest time.Duration, at
 	return longest, at
 }
 
+// leadsTo returns a group for which the running handler is to be undone: it calls one that is shunned, or a backlog in one that is avoided.
+func (t *handler) leadsTo(avoid grid.GroupSet, shun grid.GroupList) (group grid.GroupID, any bool) {
+	calls := t.staged().Calls
+	for i := 0; i < len(calls) && len(shun) > 0; i++ {
+		if r := &t.service.shard.host.rows[calls[i].Callee]; calls[i].Callee != grid.Outside && shun.Has(r.Owner) {
+			return r.Owner, true
+		}
+	}
+	wait, group := t.longestOnwardWait(avoid)
+	return group, wait > 0
+}
+
 // streamWait returns how long a call will wait on the stream to a group, or 0 if that isn't long, or the group is down. A group that is
 // short of network or disk has its backlog there, and none in its mailboxes. A shorter lag may be only that of its acknowledgements.
 func (w *shard) streamWait(to grid.GroupID) time.Duration {
@@ -86,7 +98,7 @@ func (t *handler) End() error {
 // is to avoid. Each of its calls then counts as refused, which shows what their callees are being offered.
 func (t *handler) checkOnward() error {
 	w, calls := t.service.shard, t.staged().Calls
-	if wait, _ := t.longestOnwardWait(t.avoid); wait == 0 {
+	if _, refused := t.leadsTo(t.avoid, t.shun); !refused {
 		return nil
 	}
 	for i := range calls {
@@ -105,7 +117,7 @@ func (w *shard) refuseUndone(s *service, message []byte) {
 		return
 	}
 	a := w.answerToAttempt(s, &c, grid.Overloaded)
-	_, a.Onward.Group = w.handler.longestOnwardWait(c.Avoid)
+	a.Onward.Group, _ = w.handler.leadsTo(c.Avoid, c.Shun)
 	a.Onward.Crowded = w.handler.crowdedGroups()
 	w.tell(c.Gateway, &a)
 }

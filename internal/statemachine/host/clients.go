@@ -83,7 +83,7 @@ func (w *shard) runClientCall(s *service, c *grid.ClientCall) int64 {
 		forInstance(t, c.Instance)
 	}
 	if t.operator = c.Caller.Operator(); c.Avoid != 0 {
-		t.avoid, t.attempt = c.Avoid, c.Attempt
+		t.avoid, t.shun, t.attempt = c.Avoid, c.Shun, c.Attempt
 	}
 	used := w.runCall(t, c.Deadline)
 	if t.attempt = 0; w.verdict.Undone() {

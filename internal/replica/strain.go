@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/pacing"
+	"meridian/internal/tracing/timeline"
+)
+
+// strain joins a pacing.Strain to a leader. While that is sparing, the leader makes few and large entries (proposer.go), and its slowest
+// follower is no carrier, relay or helper. While it is strained, the gateways hear so, and refuse the excess (router/strain.go).
+type strain struct {
+	pacing.Strain
+	verified uint64 // the index at the last tick
+}
+
+// reviewStrain is called at each tick.
+func (l *leader) reviewStrain() {
+	r, s := l.r, &l.strain
+	verified, obstacle := r.state.verification.verified.index, l.proposer.obstacle(r.log.Last(), r.node.Commit())
+	unverified, held := r.log.Bytes(verified), obstacle == timeline.AwaitFollowers || obstacle == timeline.AwaitCommit
+	s.Tick(r.lacksReplicas() && r.cfg.Self.Group != grid.Registry, held, max(0, r.log.Bytes(max(s.verified, l.first))-unverified))
+	r.node.SetSparing(s.Sparing())
+	if s.verified = verified; s.Strained() {
+		r.cfg.Event("strained")
+		r.sendToGateway(grid.EveryGateway, grid.StrainFrame(s.Wait(unverified+int64(l.queue.bytes), r.tickInterval())))
+	}
+}
+
+func (r *Replica) lacksReplicas() bool {
+	for i := range r.cfg.Replicas {
+		if !r.node.Live(i) {
+			return true
+		}
+	}
+	return false
+}

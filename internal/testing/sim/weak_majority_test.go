@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/platform/limits"
+	"meridian/internal/platform/world"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/sim/testservice"
+)
+
+// A weakMajority is what has become of some calls while their group needed a slow follower.
+type weakMajority struct {
+	calls, refused int
+	waits          []time.Duration // of the others, in the order in which they were made
+}
+
+func (w *weakMajority) longestFrom(call int) (longest time.Duration) {
+	for _, wait := range w.waits[min(call, len(w.waits)):] {
+		longest = max(longest, wait)
+	}
+	return longest
+}
+
+const weakCallGap = 5 * time.Millisecond
+
+// needSlowFollower has clients call group 1, directly and by way of group 0, while it lacks two of its five replicas and a third is hindered.
+// Calls that lead elsewhere must not notice. A call that is refused is sent again only afterwards.
+func (s *simulation) needSlowFollower(length, work time.Duration, hinder func(*member)) (w weakMajority) {
+	s.setPaces(1, 1, 1)
+	services, g := s.deployOn(0, 2, 1, 1, 1, 1), s.groups[1]
+	door, elsewhere, inside := services[0], services[1], services[2:]
+	var calls, others []*call
+	end := s.Now() + 3*time.Second + length
+	offer := func(to *service, task testservice.Task) *call {
+		from := s.newSession(to)
+		from.patience, from.attempt = time.Minute, func(c *call) {
+			if c.attempts == 0 || s.Now() >= end {
+				s.attemptThrough(from.gateway, c)
+			} else {
+				s.After(end-s.Now()+s.Between(2*time.Second, 12*time.Second), func() { s.attempt(c) })
+			}
+		}
+		return s.perform(from, task)
+	}
+	load := func(until time.Duration) {
+		for calls, others = nil, nil; s.Now() < until; s.pass(weakCallGap) {
+			if callee := pick(s.Rand, inside...); len(calls)%2 == 0 {
+				calls = append(calls, offer(callee, testservice.Task{Work: work}))
+			} else {
+				calls = append(calls, offer(door, testservice.Task{Path: []string{callee.address}, Fan: 1, CalleeWork: work, Ending: testservice.AfterCalls}))
+			}
+			if len(calls)%10 == 0 {
+				others = append(others, offer(door, relayAndWait(elsewhere, 1)))
+			}
+		}
+	}
+	load(end - length)
+	followers := except(g.members, g.leader())
+	healthy := followers[0].hardware
+	hinder(followers[0])
+	followers[1].kill()
+	followers[2].kill()
+	load(end)
+	followers[0].hardware = healthy
+	followers[1].start()
+	followers[2].start()
+	for _, c := range others {
+		o := s.outcomeOf(c)
+		s.expect(o.status == grid.Replied && c.attempts == 1 && o.waited < 100*time.Millisecond, "a call that leads elsewhere took %d attempts, and %v", c.attempts, o.waited)
+	}
+	for _, c := range calls {
+		if w.calls++; s.outcomeOf(c) != nil && c.attempts > 1 {
+			w.refused++
+		} else {
+			w.waits = append(w.waits, c.outcome.waited)
+		}
+	}
+	s.say("%d of %d calls were refused, and the others waited for up to %v", w.refused, w.calls, w.longestFrom(0))
+	return w
+}
+
+// Its machines are 70% busy, so the follower can do 36% of the work.
+func TestAGroupThatNeedsASlowFollowerRefusesWhatItCannotDo(t *testing.T) {
+	scenario(t, calm(3, 5), func(s *simulation) {
+		w := s.needSlowFollower(12*time.Second, weakCallGap*7/10, func(m *member) { m.hardware.Pace = 4 })
+		s.expect(w.longestFrom(0) < 3*time.Second, "a call waited for %v", w.longestFrom(0))
+		s.expect(w.refused < w.calls*7/10, "%d of %d calls were refused", w.refused, w.calls)
+	})
+}
+
+// The calls of the first second have to wait for that follower.
+func TestNoBacklogGathersWhileAGroupWaitsForAFollower(t *testing.T) {
+	scenario(t, calm(3, 5), func(s *simulation) {
+		w := s.needSlowFollower(6*time.Second, 0, func(m *member) { m.hardware.Hung = []string{"machine"} })
+		s.expect(time.Duration(len(w.waits))*weakCallGap < 1200*time.Millisecond, "%d calls were let in", len(w.waits))
+	})
+}
+
+func TestAFollowerThatIsNeededAndSlowOverEachEntryIsGivenFewer(t *testing.T) {
+	shape := calm(3, 5)
+	shape.limits = func(l *limits.Set) { l.Replica.FeedEntries.Set(1) } // so that each takes a step's time
+	scenario(t, shape, func(s *simulation) {
+		w := s.needSlowFollower(8*time.Second, weakCallGap/2, func(m *member) { m.hardware.Floor[world.Compute] = 8 * time.Millisecond })
+		s.expect(w.refused == 0 && w.longestFrom(len(w.waits)/2) < 400*time.Millisecond,
+			"%d calls were refused, and later ones waited for %v", w.refused, w.longestFrom(len(w.waits)/2))
+	})
+}
+
+func TestAFollowerThatSetsItsGroupsPaceCarriesNothing(t *testing.T) {
+	withCarriers(t, func(g *carriedGrid) {
+		group := g.groups[0]
+		slow := group.members[g.carrier.Index]
+		slow.hardware.Floor[world.Compute] = 100 * time.Millisecond
+		away := except(group.members, group.leader(), slow)[:2]
+		for _, m := range away {
+			m.kill()
+		}
+		g.pass(3 * time.Second)
+		tap, parcels := g.Tap, 0
+		g.Tap = func(from, to grid.NodeID, frame []byte) {
+			if tap(from, to, frame); to == slow.id && grid.FrameKind(frame[0]) == grid.FrameParcels {
+				parcels++
+			}
+		}
+		g.pass(3 * time.Second)
+		g.expect(parcels == 0, "it has been sent %d frames of parcels", parcels)
+		slow.hardware.Floor[world.Compute] = 0
+		g.restart(away)
+	})
+}
