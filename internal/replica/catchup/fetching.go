@@ -168,7 +168,11 @@ func (f *fetching) add(p page) {
 			f.fetchMore()
 		}
 	case len(f.install.Wrong()) > 0:
-		f.Event("delta didn't add up")
+		if f.install.Unexplained() {
+			f.Event("delta didn't add up")
+		} else {
+			f.Event("delta missed keys of a copy")
+		}
 		f.plan.Whole, f.result.Whole = append(f.plan.Whole, f.install.Wrong()...), true
 		f.install.Close()
 		f.start(f.Store.Install)

@@ -250,7 +250,7 @@ func TestADeltaThatDoesNotAddUpIsNotInstalled(t *testing.T) {
 	in, err := behind.Install(plan)
 	must(t, err)
 	_, err = peer.pull(in, plan)
-	if must(t, err); !slices.Equal(in.Wrong(), []SpaceID{1}) {
+	if must(t, err); !slices.Equal(in.Wrong(), []SpaceID{1}) || !in.Unexplained() {
 		t.Fatalf("spaces %v don't add up", in.Wrong())
 	}
 	in.Close()
@@ -331,4 +331,36 @@ func TestTheHistoryKeepsWithinItsBytes(t *testing.T) {
 	if history, _ := w.History(); len(names) != 3 || !slices.Equal(history, []uint64{30, 40, 50, 60}) {
 		t.Fatalf("the history is %v, in %v", history, names)
 	}
+}
+
+// The peer was given the service by a delta, after a key of the copy had gone.
+func TestAKeyOfACopyThatThePeerNeverHadIsMissedAndExplained(t *testing.T) {
+	const arrived = 4
+	behind, peer, source := newTwin(t), newTwin(t), sourceStore(t)
+	delete(behind.state, arrived)
+	delete(peer.state, arrived)
+	behind.run(t, 1, 0, 40, 10)
+	peer.run(t, 1, 0, 40, 10)
+	fetch(t, behind.Store, arrived, source)
+	behind.Adopt(arrived)
+	behind.Own(arrived)
+	behind.state[arrived], peer.state[arrived] = map[string]string{}, map[string]string{}
+	for key, value := range readAll(t, space(behind.Store, arrived)) {
+		behind.state[arrived][key] = value
+	}
+	behind.save(t, 41)
+	peer.put(arrived, "only", "this")
+	peer.save(t, 50)
+
+	plan := Plan{Since: 40}
+	in, err := behind.Install(plan)
+	must(t, err)
+	_, err = peer.pull(in, plan)
+	if must(t, err); !slices.Equal(in.Wrong(), []SpaceID{arrived}) || in.Unexplained() {
+		t.Fatalf("spaces %v don't add up, and unexplained is %v", in.Wrong(), in.Unexplained())
+	}
+	in.Close()
+	plan.Whole = in.Wrong()
+	behind.take(t, peer, plan, behind.Install)
+	behind.expectSame(t, peer)
 }

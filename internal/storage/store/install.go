@@ -35,6 +35,7 @@ type Install struct {
 	spaces    []oldSpace // that the pages have yet to pass
 	spared    []SpaceID
 	outline   outline
+	arrived   []SpaceID // see noteArrival
 	warmth    warmth
 
 	next   []byte

@@ -77,7 +77,9 @@ func (in *Install) describe(plan Plan) (err error) {
 			case isCopy || slices.Contains(plan.Whole, sp):
 			case hasTotal:
 				in.outline.add(heading(sp), encodeSum(total))
-				failure = in.outline.addKeys(written, sp)
+				if failure = in.noteArrival(written, sp); failure == nil {
+					failure = in.outline.addKeys(written, sp)
+				}
 			case plan.Since != 0 && exceeds(it, sp, plan.SmallBytes):
 				var touched bool
 				if touched, failure = written.touches(sp); !touched {
@@ -91,6 +93,22 @@ func (in *Install) describe(plan Plan) (err error) {
 		}
 	})
 	return cmp.Or(err, forgotten(failure))
+}
+
+// noteArrival finds out whether a space has been a copy since the delta's start. A copy's keys are in no history, so the outline can't list them.
+// One that the peer has never had on its disk, and that has gone since, is then missed. That is rare and the total shows it, whereas
+// to list them all would cost both ends a reading of the whole service.
+func (in *Install) noteArrival(written *merger, sp SpaceID) error {
+	c, err := written.seek(arrivalKey(sp))
+	if c != nil && bytes.Equal(c.key, arrivalKey(sp)) {
+		in.arrived = append(in.arrived, sp)
+	}
+	return err
+}
+
+// Unexplained reports whether some space is [Install.Wrong], though the two histories should have had all of its changes.
+func (in *Install) Unexplained() bool {
+	return slices.ContainsFunc(in.wrong, func(sp SpaceID) bool { return !slices.Contains(in.arrived, sp) })
 }
 
 func (o *outline) addKeys(written *merger, sp SpaceID) error {
