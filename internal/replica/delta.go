@@ -33,6 +33,7 @@ type deltas struct {
 	// From when an offer is taken until the machine runs again:
 	taking     bool
 	takenAt    time.Duration
+	hold       func() // see catchup.Offer
 	installed  bool
 	senderLost bool
 }
@@ -73,6 +74,9 @@ func (d *deltas) tick() {
 	}
 	d.receiver.GroupStands.Store(r.cfg.Limits.CatchUp.Silence.Reached(now - d.commitAt))
 	if d.backlog = 0; s.restoring {
+		if d.taking && !d.installed && now-d.takenAt < r.cfg.Limits.CatchUp.Memory.Get()/2 {
+			d.hold()
+		}
 		return
 	}
 	d.noteEnd()
@@ -187,7 +191,7 @@ func (d *deltas) onOffer(offer catchup.Offer) {
 	r.cfg.Log.Info("fetching a peer's changes, in place of running the log", "index", r.state.applied, "theirs", offer.Index, "backlog", d.backlog)
 	r.cfg.Event("delta begun")
 	backlog, began := d.backlog, r.world.Elapsed()
-	d.taking, d.takenAt, d.installed, d.senderLost = true, began, false, false
+	d.taking, d.takenAt, d.hold, d.installed, d.senderLost = true, began, offer.Hold, false, false
 	r.node.ExpectState(true)
 	r.recovery.reopenState("state opened after a delta", func(done func()) {
 		d.receiver.Fetch(offer, backlog, func(result catchup.Result) {

@@ -43,6 +43,7 @@ const (
 	kindAsk   kind = iota // an Ask
 	kindFetch             // a fetch
 	kindEnd               // the receiver needs no more
+	kindStay              // it is still at work on the offer
 
 	// To a receiver:
 	kindRefusal
@@ -120,6 +121,9 @@ func commonStart(senders []uint64, oldest, saved uint64) (since uint64) {
 // An Offer is a checkpoint that a peer has pinned.
 type Offer struct {
 	Index uint64
+	// Hold asks the peer to keep it for another while. Any lane may call it. The receiver's own may be silent for longer than that: it
+	// waits for the machine and for a checkpoint, and then reads its history. The next offer would come too late for the peers' histories.
+	Hold func()
 
 	history []uint64
 	spared  []store.SpaceID // see Facts

@@ -94,7 +94,7 @@ func (f *fetching) start(begin func(store.Plan) (*store.Install, error)) {
 		f.finish(err)
 		return
 	}
-	f.install, f.earliest = install, f.number+1
+	f.install, f.earliest, f.heardAt = install, f.number+1, f.World.Elapsed() // the peer has owed nothing meanwhile
 	f.wait = f.Limits.Silence.Get() + f.roundTrips()
 	f.fetchMore()
 }

@@ -152,6 +152,8 @@ func (r *Receiver) consider(offer Offer) {
 		return
 	}
 	r.stage, r.refusals, r.sampled, r.heardAt = offered, 0, false, r.World.Elapsed()
+	peer, stay := r.node(), frame(kindStay, r.nonce)
+	offer.Hold = func() { r.World.Send(peer, grid.Urgent, stay) }
 	r.Offered(offer)
 }
 

@@ -45,6 +45,7 @@ type session struct {
 	heardAt time.Duration
 	heldAt  time.Duration // when the checkpoint last was not waiting to be verified
 	wanted  uint64        // the lowest index of the checkpoint
+	release func()        // of the store's history
 
 	snapshot *store.Snapshot // nil until that is written
 	offer    Offer
@@ -59,7 +60,7 @@ func (s *Sender) Refuse(from grid.NodeID, m Message) {
 
 // Asked takes an ask, which the receiver repeats until it has an offer.
 func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
-	worthIt := s.worthSending(m, facts) // the checkpoint that is awaited may have shortened the history
+	worthIt := s.worthSending(m, facts) // the history is shortened all the same if the disk is low
 	if c := s.session; c != nil && c.peer == from && (c.nonce != m.nonce || c.snapshot == nil && !worthIt) {
 		s.Close()
 	}
@@ -98,7 +99,7 @@ func (s *Sender) worthSending(m Message, facts Facts) bool {
 }
 
 func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
-	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index, heldAt: s.World.Elapsed()}
+	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index, heldAt: s.World.Elapsed(), release: s.Store.KeepHistory()}
 	s.NeedCheckpoint(facts.Index)
 	s.expireLater(s.session)
 }
@@ -159,6 +160,8 @@ func (s *Sender) Receive(from grid.NodeID, m Message) {
 	switch {
 	case m.kind == kindEnd && ours:
 		s.Close()
+	case m.kind == kindStay && ours:
+		c.heardAt = s.World.Elapsed()
 	case m.kind != kindFetch || !valid:
 	case !ours || c.snapshot == nil:
 		s.Refuse(from, m)
@@ -204,7 +207,7 @@ func (s *Sender) Close() {
 	if s.session = nil; c == nil {
 		return
 	}
-	if c.delta != nil {
+	if c.release(); c.delta != nil {
 		c.delta.Close()
 	}
 	if c.snapshot != nil {

@@ -38,7 +38,7 @@ type history struct {
 	mu       sync.Mutex
 	steps    []step
 	maxBytes atomic.Int64
-	readers  atomic.Int32 // the deltas that are open
+	readers  atomic.Int32 // the deltas that are open, or about to be
 }
 
 func (s *Store) stepPath(t step, file int) string {
@@ -100,6 +100,12 @@ func (s *Store) historyBudget() int64 {
 
 // SetHistoryBytes takes the place of [Options.HistoryBytes]. Any lane may call it.
 func (s *Store) SetHistoryBytes(bytes int64) { s.history.maxBytes.Store(bytes) }
+
+// KeepHistory forgets nothing until release is called, unless the disk has no room for it. Any lane may call both.
+func (s *Store) KeepHistory() (release func()) {
+	s.history.readers.Add(1)
+	return func() { s.history.readers.Add(-1) }
+}
 
 const allSteps = ^uint64(0)
 

@@ -372,3 +372,23 @@ func TestAFollowerWhoseSenderDiesAsksAnotherAtOnce(t *testing.T) {
 		s.expect(s.Now()-lostAt < 3*time.Second, "it was level after %v", s.Now()-lostAt)
 	})
 }
+
+// On a starved machine it takes seconds to stop the machine and end a checkpoint. By the next offer no history may reach back far enough.
+func TestAnOfferIsKeptForAFollowerThatIsSlowToBegin(t *testing.T) {
+	scenario(t, deltaShape(1, 5), func(s *simulation) {
+		g := s.groups[0]
+		defer s.keepFull(g, s.deployOn(0)[0])()
+		m := s.follower(g)
+		m.kill()
+		s.pass(10 * time.Second)
+		m.start()
+		for deadline := s.Now() + 5*time.Second; s.reached["event: delta begun"] == 0; s.pass(100 * time.Microsecond) {
+			s.expect(s.Now() < deadline, "it has begun no delta")
+		}
+		m.hardware.Hung = []string{"checkpoint"}
+		s.pass(6 * time.Second)
+		m.hardware.Hung = nil
+		s.await(3*time.Second, m.trails)
+		s.expect(s.reached["event: delta given up"] == 0, "it has lost the offer")
+	})
+}
