@@ -20,6 +20,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [passing-pages-on](passing-pages-on.md): a source sends each byte once, and the destination's followers pass it on.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [slow-spells](slow-spells.md): telling a flood from a group that is slow for a while.
+- [a-weak-majority](a-weak-majority.md): sparing a slow follower that its group needs, and refusing what that group can't do.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [one-layout](one-layout.md): converting earlier checkpoints so that no decoder guesses, and dropping the bridge.

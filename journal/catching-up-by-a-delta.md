@@ -113,6 +113,10 @@ On [the full grid](where-the-time-goes.md) a starved follower was in a delta whe
 
 Nothing helps a group that needs a follower which is too slow for its load: a majority must run each entry.
 
+On eight groups of machines with 2 cores, two returning followers lost their first offers. Each had fetched nothing when its sender ended the session, 3.7 and 4.4 s later, so it had probably been silent for too long: before
+its first fetch it waits for its machine and its checkpoint, and reads its history. By the next offer no history reached back. They fetched over 700 MiB, and were level after 38 and 44 s, where their peer took 9.
+Now the control lane holds the offer meanwhile, and the sender keeps its history from the first ask.
+
 ## The sender is the limit
 
 A busy sender has about a third of a core to spare, and with three of seven away every commit waits for it. 33 MiB cost it 0.38 s, which was 1.1 of the 1.9 s after which a follower was level. These are from single profiles:
