@@ -56,10 +56,25 @@ In the simulation a group of five lacks two, and its machines are 70% busy:
 | takes 8 ms over each entry, for 8 s | 24%; 2.1 s | none; 0.24 s |
 | runs nothing for 6 s | none, so that 6 s of calls pile up | all but those of the first 0.8 s |
 
+## On a quiet machine of 32 cores
+
+`weak-majority`, cut to 21 s, with the throttle at 2 s and three replicas away from 4 s to 17. The builds alternated, with new seeds. Every answer was right. Nearly every call of the first block leads to the weak group, which can do about a quarter of its work.
+
+| | `a518d950` | now |
+|---|---|---|
+| longest wait; the median | 18.3, 16.8, 15.8 s; 8.1, 7.5, 6.6 s | 8.7, 8.2, 7.9 s; 19, 18, 20 ms |
+| that of the calls from 1 s after the kills on | 17.8, 15.4, 14.8 s | 2.2, 2.0, 2.1 s |
+| refused, of all calls | 18, 27, 31% | 55, 53, 54% |
+| the traffic that never touches that group: longest wait; calls refused | 129, 62, 59 ms; 8, 0, 0 | 56, 48, 66 ms; 0, 0, 4 |
+| from the replicas' return until no call waits for 0.5 s | over 4 s, when the traffic ended | 1 to 2 s |
+
+More calls are refused, since those used to wait for the replicas' return. The longest waits are those of the group's standstill: after 2 s at a sixth of the group's speed the follower had 7 s of replay.
+
 ## What is left
 
 - **A follower that is behind when it comes to be needed stops its group until it is level.** The calls of the first second wait for that. It may be 2 s behind, or twice as long as its last [delta](catching-up-by-a-delta.md) took, and it replays slowly.
-  No delta can bring it further than a peer's last checkpoint, since nothing later can be verified without it.
+  No delta can bring it further than a peer's last checkpoint, since nothing later can be verified without it. A peer could run its log again, and save the last verified state.
+  By the times of a replay and of a delta that would have made about 5 s of those 7, and nothing of the 3 s on eight groups. It was not built.
 - The refusals for the log take no account of who asks for most.
 - A call that reaches the group only by way of a further service is not refused for the log's backlog.
 - That follower may still be asked for a delta.
