@@ -269,6 +269,8 @@ type StatusResponse struct {
 	Services       uint32                 `protobuf:"varint,3,opt,name=services,proto3" json:"services,omitempty"`
 	MovesQueued    uint32                 `protobuf:"varint,4,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
 	MovesRunning   uint32                 `protobuf:"varint,5,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
+	PausedQueued   uint32                 `protobuf:"varint,43,opt,name=paused_queued,json=pausedQueued,proto3" json:"paused_queued,omitempty"` // of those two counts, the moves that an operator has paused
+	PausedRunning  uint32                 `protobuf:"varint,44,opt,name=paused_running,json=pausedRunning,proto3" json:"paused_running,omitempty"`
 	MovesStaged    uint32                 `protobuf:"varint,320,opt,name=moves_staged,json=movesStaged,proto3" json:"moves_staged,omitempty"` // these are counted as neither queued nor running
 	StagedBytes    int64                  `protobuf:"varint,321,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	Autopilot      bool                   `protobuf:"varint,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
@@ -344,6 +346,20 @@ func (x *StatusResponse) GetMovesQueued() uint32 {
 func (x *StatusResponse) GetMovesRunning() uint32 {
 	if x != nil {
 		return x.MovesRunning
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetPausedQueued() uint32 {
+	if x != nil {
+		return x.PausedQueued
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetPausedRunning() uint32 {
+	if x != nil {
+		return x.PausedRunning
 	}
 	return 0
 }
@@ -2453,13 +2469,15 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\rStatusRequest\x12,\n" +
 	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
 	"\vprove_disks\x18\xe8\x02 \x01(\bR\n" +
-	"proveDisks\"\xb7\x04\n" +
+	"proveDisks\"\x83\x05\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x03 \x01(\rR\bservices\x12!\n" +
 	"\fmoves_queued\x18\x04 \x01(\rR\vmovesQueued\x12#\n" +
-	"\rmoves_running\x18\x05 \x01(\rR\fmovesRunning\x12\"\n" +
+	"\rmoves_running\x18\x05 \x01(\rR\fmovesRunning\x12#\n" +
+	"\rpaused_queued\x18+ \x01(\rR\fpausedQueued\x12%\n" +
+	"\x0epaused_running\x18, \x01(\rR\rpausedRunning\x12\"\n" +
 	"\fmoves_staged\x18\xc0\x02 \x01(\rR\vmovesStaged\x12\"\n" +
 	"\fstaged_bytes\x18\xc1\x02 \x01(\x03R\vstagedBytes\x12\x1c\n" +
 	"\tautopilot\x18\x06 \x01(\bR\tautopilot\x12\x14\n" +

@@ -660,7 +660,7 @@ type OrderRequest struct {
 	// in about a second at any size. Any other order for the service drops the copy, as do an upgrade, a delete and Cancel.
 	Stage bool `protobuf:"varint,320,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Optional: the preview of this order's dry run, with or without stage. If a dry run would now give other moves or
-	// refuse other services, or a staged copy has come or gone, the whole order is refused and changes nothing.
+	// refuse other services, or a staged copy or a pin has come or gone, the whole order is refused and changes nothing.
 	Preview uint64 `protobuf:"fixed64,9,opt,name=preview,proto3" json:"preview,omitempty"`
 	// The services are being revived, and their groups have no space for them. No budget for modules refuses their moves. Role: operate.
 	Revival       bool `protobuf:"varint,10,opt,name=revival,proto3" json:"revival,omitempty"`

@@ -31,6 +31,7 @@ func TestAPreviewSaysThatItsSourceIsDown(t *testing.T) {
 	d.click("#preview")
 	d.shows("#plan .lead", "size unknown")
 	d.shows("#plan .warn", "group 0 doesn't answer")
+	d.shows("#plan tbody", "0 B → unknown")
 }
 
 func TestATokenIsToldThatTenantsServicesAreLeftOut(t *testing.T) {

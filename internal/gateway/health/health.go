@@ -120,6 +120,7 @@ func (v *view) totals() *apiv1.StatusResponse {
 	status := &apiv1.StatusResponse{
 		Version: v.survey.GetVersion(), Autopilot: v.survey.GetAutopilot().GetOn(),
 		MovesQueued: v.survey.GetMovesQueued(), MovesRunning: v.survey.GetMovesRunning(), RegistrySilent: v.survey == nil,
+		PausedQueued: v.survey.GetPausedQueued(), PausedRunning: v.survey.GetPausedRunning(),
 		MovesStaged: v.survey.GetMovesStaged(), StagedBytes: v.survey.GetStagedBytes(),
 	}
 	for _, g := range v.groups {

@@ -38,7 +38,8 @@ func (d *draft) preview() uint64 {
 	shown := new(apiv1.OrderResponse)
 	for _, m := range d.moves {
 		staged, v := d.r.moves.Of(m.Service).GetView(), m.View
-		shown.Moves = append(shown.Moves, &apiv1.Move{Id: staged.GetId(), Address: v.Address, Source: v.Source, Destination: v.Destination})
+		pinned := d.r.services[m.Service-1].Pinned // a plan that was made before a pin would have left the service out
+		shown.Moves = append(shown.Moves, &apiv1.Move{Id: staged.GetId(), Address: v.Address, Source: v.Source, Destination: v.Destination, Paused: pinned})
 	}
 	for _, refusal := range d.refusals {
 		shown.Refusals = append(shown.Refusals, &apiv1.Refusal{Address: refusal.Address})

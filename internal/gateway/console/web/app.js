@@ -6,8 +6,8 @@ import { counted } from "./format.js";
 import { showHeatmap, showReplicas, showTotals } from "./groups.js";
 import { fetchLog, newLog, showLog } from "./logs.js";
 import { fetchWaits, showMove } from "./move.js";
-import { fetchMoves, newLedger, showMoves } from "./moves.js";
-import { planBack, planFinish, planMove, planRebalance, showPlan } from "./plan.js";
+import { fetchMoves, newLedger, showMore, showMoves } from "./moves.js";
+import { planAutopilot, planBack, planDrain, planFinish, planMove, planRebalance, planUndrain, showPlan } from "./plan.js";
 import { repeats, strays } from "./pointer.js";
 import { fetchServices, fetchTags, hovered, showServices, steady } from "./services.js";
 import { fetchSlowest } from "./waits.js";
@@ -73,12 +73,25 @@ const firstToken = takeTokenFromURL();
 if (firstToken) session.open(firstToken);
 
 // A gateway answers this within about 3 s, whatever else is down.
-const refreshStatus = feed(1000, async () => { state.status = await ask("Status"); }, 3500);
+const refreshStatus = feed(1000, async () => {
+  const { groups = [], registrySilent } = state.status = await ask("Status");
+  if (state.group && !registrySilent && !groups.some((g) => g.name === state.group)) {
+    toast(`Group ${state.group} is no longer part of the grid.`);
+    look({ group: undefined });
+  }
+}, 3500);
 
 const refreshServices = feed(1500, async () => {
   const { group, search, measure } = state;
-  const list = await fetchServices(state, hovered(state.list));
-  if (group === state.group && search === state.search && measure === state.measure) state.list = steady(hovered(state.list), list) ?? state.list;
+  const wanted = () => group === state.group && search === state.search && measure === state.measure;
+  try {
+    const list = await fetchServices(state, hovered(state.list));
+    if (wanted()) state.list = steady(hovered(state.list), list) ?? state.list;
+  } catch (error) {
+    // Rows that were right are kept, under the alert that they may be out of date.
+    if (["signed_out", "unauthenticated", "permission_denied"].includes(error.code) || wanted() && state.list?.services.length && !state.list.superseded) throw error;
+    if (wanted()) state.list = { services: [], failure: error.message };
+  }
 });
 
 // This has its own feed because it waits for the registry, and the list of services must not.
@@ -118,9 +131,11 @@ function signIn(token) {
   for (const refresh of [refreshStatus, refreshServices, refreshMoves]) refresh();
 }
 
-function look(view) {
-  Object.assign(state, view, { list: undefined });
-  $("search").value = state.search;
+// look changes which services are listed. While a search is typed, the last rows stay until the next come, and can be chosen.
+function look(view, typing) {
+  Object.assign(state, view, { list: typing && state.list ? { ...state.list, failure: "", superseded: true } : undefined });
+  if (!typing) $("search").value = state.search;
+  show();
   refreshServices();
 }
 
@@ -169,6 +184,9 @@ const actions = {
   preview: (to = "spread") => openPlan(planMove(state, to)),
   rebalance: () => openPlan(planRebalance()),
   back: (order) => openPlan(planBack(order)),
+  drain: (name) => openPlan(planDrain(name)),
+  undrain: (name) => openPlan(planUndrain(name)),
+  autopilot: (setting) => openPlan(planAutopilot(setting)),
   "close-plan": () => $("plan").close(),
   log(address) {
     state.log = newLog(address);
@@ -181,9 +199,11 @@ const actions = {
     const request = how === "stage" ? { ...plan.request, stage: true, key: `${plan.request.key}-stage` } : plan.request;
     Object.assign(plan, { ordering: true, failure: "" });
     show();
-    let answer;
+    let answer = {};
     try {
-      answer = await change(plan.procedure, request);
+      if (plan.first) await change(...plan.first);
+      plan.first = undefined; // a second try must not undo what another operator has done since
+      if (request) answer = await change(plan.procedure, request);
     } catch (error) {
       plan.failure = error.message;
       if (error.code !== "failed_precondition" || plan !== state.plan || !$("plan").open) throw error;
@@ -195,15 +215,16 @@ const actions = {
     if (refusals.length > 0) toast(`${counted(refusals.length, "move")} refused: ${refusals[0].reason}`);
     if (plan === state.plan) {
       $("plan").close();
-      state.chosen.clear();
+      if (request) state.chosen.clear();
     }
-    Object.assign(state, { move: moves[0], waits: undefined });
-    await refreshMoves();
+    if (request) Object.assign(state, { move: moves[0], waits: undefined });
+    await Promise.all([refreshMoves(), refreshStatus()]);
   },
   "show-move"(id) {
     Object.assign(state, { move: state.moves.find((m) => m.id === id), waits: undefined });
     refreshMoves();
   },
+  "more-moves": (order) => showMore(state.ledger, order),
   cancel: (id) => steer("Cancel", { ids: [id] }),
   "cancel-order": (order) => steer("Cancel", { order }),
   pause: (order) => steer("Steer", { order, paused: true }),
@@ -233,7 +254,7 @@ $("log").addEventListener("close", () => {
   state.log = undefined;
   $("log").replaceChildren();
 });
-$("search").addEventListener("input", ({ target }) => look({ search: target.value.trim(), group: undefined }));
+$("search").addEventListener("input", ({ target }) => look({ search: target.value.trim(), group: undefined }, true));
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn($("token").value.trim());

@@ -29,7 +29,16 @@ const rendered = new Set();
 
 export function render(id, ...children) {
   rendered.add(id);
+  const focused = document.activeElement, control = $(id).contains(focused) && focused.closest("[data-on]");
   patchChildren($(id), h("div", {}, children));
+  if (control && !focused.isConnected) refocus($(id), control, focused);
+}
+
+// refocus follows a control that has changed its place, and so has been replaced.
+function refocus(root, control, focused) {
+  const { do: action, on } = control.dataset;
+  const heir = [...root.querySelectorAll("[data-on]")].find(({ dataset }) => dataset.do === action && dataset.on === on);
+  (focused === control ? heir : heir?.querySelector(focused.localName))?.focus({ preventScroll: true });
 }
 
 // erase takes all that has been rendered off the page.

@@ -47,7 +47,7 @@ export function showTotals({ status, trouble }) {
     ["Refused a second", h(refused > 0 ? "span.warn" : "span", {}, total(measures.refused, count))],
     ["State", total(measures.bytes, size)],
     ["Table version", count(status.version)],
-    ["Autopilot", status.registrySilent || session.claims.tenant ? "unknown" : status.autopilot ? "on" : "off"],
+    ["Autopilot", status.registrySilent || session.claims.tenant ? "unknown" : autopilot(status)],
   ]));
   const stuck = status?.stuck ?? [];
   const shown = 3;
@@ -57,6 +57,11 @@ export function showTotals({ status, trouble }) {
     stuck.slice(0, shown).map((text, i) => h(i < grave ? "p.bad" : "p.warn", {}, text)),
     stuck.length > shown && h("p.warn", {}, `${stuck.length - shown} more: choose a group to see what it waits for.`),
     status?.refusing && h("p.warn", {}, status.refusing[0]));
+}
+
+function autopilot({ autopilot: on }) {
+  const other = on ? "off" : "on";
+  return [on ? "on" : "off", session.operates && h("button.plain", does("autopilot", other), `Turn ${other}…`)];
 }
 
 export function showHeatmap({ status, measure, group }) {
@@ -129,8 +134,18 @@ export function showReplicas({ status, group }) {
     g.load && group !== "registry" && h("p.pools.quiet", {},
       pool("Waiting messages", g.load.waitingMemory, size), pool("Records", g.load.recordMemory, size),
       pool("Unanswered calls", g.load.unansweredCalls, count)),
-    (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)));
+    (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)),
+    group !== "registry" && (g.draining || session.operates) && draining(g));
 }
+
+// Services that were on their way to a group still arrive, and a move may fail, so a drain can need another order.
+const draining = (g) => h("p.draining", {},
+  g.draining && h("span.warn", {}, "It takes no new services. ",
+    g.load && !g.load.services && ["It has none left: ", h("code", {}, `meridian drain ${g.name}`), " says when it is safe to retire. "]),
+  session.operates && [
+    (!g.draining || g.load?.services > 0) && h("button.plain", does("drain", g.name), g.draining ? "Move the rest…" : "Drain…"),
+    g.draining && h("button.plain", does("undrain", g.name), "Undo the drain…"),
+  ]);
 
 const queries = (g) => (g.replicas ?? []).reduce((total, r) => total + num(r.queriesPerSecond), 0);
 

@@ -6,7 +6,7 @@ import { $, does, empty, h, render } from "./dom.js";
 const rows = 1000;
 const overdueMs = 2000;
 
-export const newLog = (address) => ({ address, lines: [] });
+export const newLog = (address) => ({ address, lines: [], shown: { lines: [] } });
 
 // fetchLog keeps its errors in the dialog: a token that may not read this log may still use the console.
 export async function fetchLog(log) {
@@ -34,12 +34,16 @@ export function showLog({ log }) {
   if (!log) return;
   const before = $("log-lines");
   const atEnd = !before || before.scrollHeight - before.scrollTop - before.clientHeight < 8;
+  // Old lines are dropped as new ones come, so the text stands still only if all of it is held.
+  if (atEnd) log.shown = { lines: log.lines, cut: log.cut };
+  const { lines, cut } = log.shown;
   render("log",
     h("div.title", {}, h("h2", {}, `Log of ${log.address}`), h("button", does("close-log"), "Close")),
     h("p.bad", { hidden: !log.trouble }, log.trouble && `The log can't be read now: ${log.trouble}`),
     h("div.scroll", { id: "log-lines" },
-      log.cut && line({ kind: "KIND_DROPPED", text: `only the last ${rows} lines are shown` }),
-      !log.trouble && log.lines.length === 0 && empty(log.whole ? "It has printed nothing, and nothing has failed." : "Reading the log…"),
-      log.lines.map(line)));
+      cut && line({ kind: "KIND_DROPPED", text: `only the last ${rows} lines are shown` }),
+      !log.trouble && lines.length === 0 && empty(log.whole ? "It has printed nothing, and nothing has failed." : "Reading the log…"),
+      lines.map(line)),
+    lines.at(-1) !== log.lines.at(-1) && h("p.aside", {}, "More has been printed. Scroll to the end to follow it."));
   if (atEnd) $("log-lines").scrollTop = $("log-lines").scrollHeight;
 }

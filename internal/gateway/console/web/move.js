@@ -4,7 +4,7 @@ import { ask, gridNow } from "./api.js";
 import { $, empty, figures, h, render, svg } from "./dom.js";
 import { count, counted, ms, num, size, time, word } from "./format.js";
 import { ended, note, phaseTag } from "./moves.js";
-import { slowestCall } from "./waits.js";
+import { episode, slowestCall } from "./waits.js";
 
 // The chart shows this much before the order and after the end, to compare with.
 const marginMs = 3000;
@@ -38,14 +38,15 @@ export async function fetchWaits(m, known) {
 export function showMove({ move: m, waits, slowest }) {
   if (!m) return render("move", h("div.title", {}, h("h2", {}, "Timeline")), empty("Choose a move to see what its callers saw."));
   const { start, end } = span(m);
+  if (slowest?.episode !== episode(m)) slowest = undefined;
   render("move",
     h("div.title", {},
       h("h2", {}, `Move ${m.id}`, h("span.address", {}, m.address)),
       h("span.quiet", {}, `group ${num(m.source)} → ${num(m.destination)} · ${time(end - start)}`), phaseTag(m)),
     h("div.scroll", {},
-      chart(m, waits?.spells ?? [], slowest?.move === m.id && slowest.call),
+      chart(m, waits?.spells ?? [], slowest?.call),
       h("ul.key", {}, phases(m).map((p) => h(`li.${p.phase}`, {}, `${p.phase} ${time(p.until - p.at)}`))),
-      slowest?.move === m.id && slowestCall(slowest),
+      slowest && slowestCall(slowest),
       m.receipt ? h("dl.receipt", {}, figures(receipt(m.receipt)))
         : h("p.quiet", {}, [note(m), m.waitingFor && !note(m).startsWith("waiting") && `waiting for ${m.waitingFor}`].filter(Boolean).join(" · "))));
 }

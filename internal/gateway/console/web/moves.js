@@ -12,7 +12,7 @@ export const committed = (m) => ["committed", "done"].includes(word(m.phase));
 const paused = (m) => m.paused && !ended(m);
 const steerable = (m) => session.operates && !ended(m) && !committed(m);
 
-export const newLedger = () => ({ moves: new Map(), orders: new Set(), sequence: undefined, older: false, places: new Map() });
+export const newLedger = () => ({ moves: new Map(), orders: new Set(), sequence: undefined, older: false, places: new Map(), opened: new Map() });
 
 // fetchMoves brings the ledger up to date, and returns its moves. It holds whole orders, so that their counts are right:
 // the newest, those that are under way, and that of the move in view.
@@ -23,7 +23,7 @@ export async function fetchMoves(ledger, inView) {
   };
   const list = (filter) => ask("ListMoves", filter).then(take);
   const first = ledger.sequence === undefined;
-  const [news] = await Promise.all([list(first ? { limit: rows } : { changedSince: ledger.sequence }), list({ active: true, limit: rows })]);
+  const [news] = await Promise.all([list(first ? { limit: rows } : { changedSince: ledger.sequence }), list({ active: true, limit: first ? undefined : rows })]);
   ledger.sequence = news.sequence ?? "0";
   ledger.older ||= first && Boolean(news.more);
 
@@ -33,6 +33,7 @@ export async function fetchMoves(ledger, inView) {
     if (listed >= rows && moves.every((m) => ended(m) && m.id !== inView?.id)) {
       for (const m of moves) ledger.moves.delete(m.id);
       ledger.orders.delete(order);
+      ledger.opened.delete(order);
       ledger.older = true;
     } else if (!ledger.orders.has(order)) {
       unread.push(order);
@@ -46,14 +47,14 @@ export async function fetchMoves(ledger, inView) {
   return [...ledger.moves.values()].sort((a, b) => b.order - a.order || ended(a) - ended(b) || b.id - a.id);
 }
 
-// The grid counts a paused move by its phase.
-function totals(status, moves) {
+// These are the grid's own counts, since the token may not see every move.
+function totals(status) {
   if (status.registrySilent) return "unknown";
-  const held = moves.filter((m) => paused(m) && !m.staged), heldInQueue = held.filter((m) => word(m.phase) === "queued").length;
+  const held = num(status.pausedRunning) + num(status.pausedQueued);
   return [
-    `${count(Math.max(0, num(status.movesRunning) - held.length + heldInQueue))} running`,
-    `${count(Math.max(0, num(status.movesQueued) - heldInQueue))} queued`,
-    held.length > 0 && `${count(held.length)} paused`,
+    `${count(num(status.movesRunning) - num(status.pausedRunning))} running`,
+    `${count(num(status.movesQueued) - num(status.pausedQueued))} queued`,
+    held > 0 && `${count(held)} paused`,
     num(status.movesStaged) > 0 && `${count(status.movesStaged)} staged, of ${size(status.stagedBytes)}`,
   ].filter(Boolean).join(" · ");
 }
@@ -66,16 +67,19 @@ function steady(ledger, moves) {
   return listed;
 }
 
+// showMore lengthens the list of one order's moves.
+export const showMore = (ledger, order) => ledger.opened.set(order, (ledger.opened.get(order) ?? 0) + rows);
+
 export function showMoves({ moves, ledger, move, status }) {
-  render("moves-count", status && !session.claims.tenant && totals(status, moves ?? []));
+  render("moves-count", status && !session.claims.tenant && totals(status));
   if (!moves?.length) return render("moves", moves && empty(`Nothing has moved yet.${session.operates ? " Choose some services above." : ""}`));
   let room = rows;
   const listed = steady(ledger, moves);
   render("moves", h("table", {}, [...Map.groupBy(listed, (m) => m.order)].map(([order, moves]) => {
-    const shown = moves.slice(0, Math.max(room, 5));
-    room -= shown.length;
+    const usual = Math.min(moves.length, Math.max(room, 5)), shown = moves.slice(0, usual + (ledger.opened.get(order) ?? 0));
+    room -= usual;
     return h("tbody", {}, orderRow(order, moves), shown.map((m) => row(m, m.id === move?.id)),
-      shown.length < moves.length && h("tr", {}, h("td.quiet", { colspan: 6 }, `and ${count(moves.length - shown.length)} more`)));
+      shown.length < moves.length && h("tr", {}, h("td", { colspan: 6 }, h("button.plain", does("more-moves", order), `and ${count(moves.length - shown.length)} more`))));
   })), ledger.older && empty("Older orders are not shown."),
   listed[0].order !== moves[0].order && h("p.aside", {}, "Newer orders are at the end while you point at this list."));
 }

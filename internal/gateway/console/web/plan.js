@@ -28,6 +28,7 @@ async function preview(procedure, request) {
 }
 
 // A plan begins with what the dialog can show at once. Its fetch returns the rest, without which it can't be ordered.
+// One with a verb changes something even if it has no moves: it makes that change first.
 
 // Services that are in place are named too, so that an older order which comes late can't take them away.
 export function planMove(state, to) {
@@ -51,6 +52,9 @@ export const planRebalance = () => ({
     const { moves, notes, keepOthers, forecast } = await ask("Plan", { rebalance: {} });
     const order = session.operates && (moves || keepOthers) ? await preview("Order", { moves, keepOthers })
       : { dry: { forecast, moves: moves?.map((m) => ({ address: m.address, destination: m.group, planned: true })) } };
+    // A pin outdates a preview, but only from the dry run on.
+    const { services: [pinned] = [] } = order.request && moves ? await ask("ListServices", { addresses: moves.map((m) => m.address), pinned: true, limit: 1 }) : {};
+    if (pinned) throw new Error(`${pinned.address} has just been pinned. Close this, and plan again.`);
     return { ...order, notes: notes ?? (moves ? [] : ["No group is hot."]) };
   },
 });
@@ -68,6 +72,38 @@ export const planFinish = (m) => ({
 
 export const planBack = (order) => ({ title: `Move order ${order} back`, fetch: () => preview("MoveBack", { order }) });
 
+export const planDrain = (name) => ({
+  title: `Drain group ${name}`,
+  async fetch() {
+    const group = num(name), { moves, notes = [] } = await ask("Plan", { drain: group });
+    return {
+      dry: {}, ...moves && await preview("Order", { moves }),
+      verb: "Drain", first: ["Drain", { group }],
+      notes: ["The group will take no new services, and those that it has will move, pinned or not.", ...notes],
+    };
+  },
+});
+
+export const planUndrain = (name) => ({
+  title: `Undo the drain of group ${name}`,
+  fetch: async () => ({
+    dry: {}, verb: "Undo the drain", first: ["Drain", { group: num(name), undo: true }],
+    notes: ["The group will take services again. The drain's moves that are not committed will be cancelled, and the services that have left stay where they are."],
+  }),
+});
+
+export const planAutopilot = (setting) => ({
+  title: `Turn the autopilot ${setting}`,
+  async fetch() {
+    const on = setting === "on", { hot, movesPerHour, bytesPerHour } = await ask("GetAutopilot");
+    return {
+      dry: {}, verb: `Turn ${setting}`, first: ["SetAutopilot", { on }],
+      notes: [on ? `It will move services off any group that stays over ${percent(hot)} busy, without asking: up to ${counted(movesPerHour, "move")} and ${size(bytesPerHour)} an hour.`
+        : "It will order no more moves. Those that are under way go on."],
+    };
+  },
+});
+
 export function showPlan({ plan, status }) {
   $("rebalance").hidden = Boolean(session.claims.tenant);
   if (!plan) return;
@@ -77,7 +113,8 @@ export function showPlan({ plan, status }) {
   const answered = new Set([...moves, ...refusals].map((m) => m.address));
   const inPlace = named.filter((m) => !answered.has(m.address));
   const measured = new Set((forecast.groups ?? []).map((g) => num(g.group)));
-  const sized = moves.every((m) => m.planned || measured.has(num(m.source)));
+  const unsure = new Set(moves.filter((m) => !m.planned && !measured.has(num(m.source))).map((m) => num(m.destination)));
+  const sized = unsure.size === 0;
   const timed = sized && moves.every((m) => measured.has(num(m.destination)));
   const changed = (forecast.groups ?? []).filter((g) => num(g.servicesBefore) !== num(g.servicesAfter) ||
     moves.some((m) => !m.planned && num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
@@ -96,17 +133,18 @@ export function showPlan({ plan, status }) {
       changed.length > 0 && h("table", {},
         h("thead", {}, h("tr", {}, h("th", {}, "Group"), h("th.n.load", {}, "CPU now"), h("th.n.load", {}, "Afterwards"),
           h("th.n", {}, "Services"), h("th.n", {}, "State"))),
-        h("tbody", {}, changed.map(groupRow))),
+        h("tbody", {}, changed.map((g) => groupRow(g, unsure.has(num(g.group)))))),
       h("ul.planned", {}, moves.slice(0, rows).map((m) =>
         h("li", {}, h("span.address", {}, m.address), ` ${m.planned ? "" : num(m.source)} → ${num(m.destination)}`))),
       moves.length > rows && h("p.quiet", {}, `and ${count(moves.length - rows)} more`)),
     h("div.buttons", {},
+      !session.operates && h("span.quiet", {}, `This token has the role ${session.claims.role}, and can only look at a plan. To move services, sign in with the role operate.`),
       h("button", does("close-plan"), "Close"),
       plan.to !== undefined && h("button", {
         ...does("apply", "stage"), id: "stage", disabled: Boolean(plan.ordering) || moves.length === 0, title: "Copy now, and move later",
       }, "Stage"),
-      session.operates && h("button.primary", { ...does("apply"), id: "apply", disabled: Boolean(plan.ordering) || moves.length === 0 && !keeps },
-        plan.ordering ? "Ordering…" : keeps ? "Keep in place" : plan.dry ? `Move ${counted(moves.length, "service")}` : "Move")));
+      session.operates && h("button.primary", { ...does("apply"), id: "apply", disabled: Boolean(plan.ordering) || moves.length === 0 && !keeps && !plan.verb },
+        plan.ordering ? "Ordering…" : plan.verb ?? (keeps ? "Keep in place" : plan.dry ? `Move ${counted(moves.length, "service")}` : "Move"))));
 }
 
 // The chosen group stays on the list though it has gone down since, or the list would show another.
@@ -116,8 +154,11 @@ function destinations({ to, ordering }, status) {
     h("option", { value: name, selected: to === name }, name === "spread" ? "to the coolest groups" : `to group ${name}`)));
 }
 
-const groupRow = (g) => h("tr", {},
+const busyCell = (busy) => h("td.n.load", {}, meter(num(busy)), h("span", {}, percent(busy)));
+
+// A group's future is unsure if it gets services from one that doesn't answer.
+const groupRow = (g, unsure) => h("tr", {},
   h("td", {}, num(g.group)),
-  [g.busyBefore, g.busyAfter].map((busy) => h("td.n.load", {}, meter(num(busy)), h("span", {}, percent(busy)))),
+  busyCell(g.busyBefore), unsure ? h("td.n.quiet", {}, "unknown") : busyCell(g.busyAfter),
   h("td.n", {}, `${count(g.servicesBefore)} → ${count(g.servicesAfter)}`),
-  h("td.n", {}, `${size(g.bytesBefore)} → ${size(g.bytesAfter)}`));
+  h("td.n", {}, `${size(g.bytesBefore)} → ${unsure ? "unknown" : size(g.bytesAfter)}`));

@@ -38,7 +38,7 @@ export async function fetchTags({ list, search }) {
 }
 
 // hovered returns the addresses that are listed, if the pointer is over them.
-export const hovered = (list) => (list?.services.length && pointsAt("services") ? list.services.map((s) => s.address) : undefined);
+export const hovered = (list) => (list?.services.length && !list.superseded && pointsAt("services") ? list.services.map((s) => s.address) : undefined);
 
 // steady keeps the rows under the pointer where they are, so that one can be chosen, and gives them fresh figures.
 // It returns nothing if the pointer has come too late for those to be asked for.
@@ -57,15 +57,20 @@ function gaps({ cut, unreachable }, search) {
   ];
 }
 
+function searchTitle(list) {
+  if (!list || list.superseded) return "Searching";
+  return list.failure ? "The search has failed" : `${counted(list.total, "service")} found`;
+}
+
 export function showServices({ list, tags, group, search, chosen }) {
   const where = group === "registry" ? "The registry" : `Group ${group}`;
   render("scope",
-    search ? (list ? counted(list.total, "service") + " found" : "Searching") : group ? where : "Busiest services",
+    search ? searchTitle(list) : group ? where : "Busiest services",
     group && !search && h("button.plain", does("group", group), "all groups"));
 
   const services = list?.services ?? [];
   const most = Math.max(0.01, ...services.map((s) => num(s.busy)));
-  render("services", list && (services.length === 0 ? !list.unreachable && empty(whyNone(group, search)) : h("table", {},
+  render("services", list?.failure && h("p.empty.bad", {}, list.failure), list && (services.length === 0 ? !list.unreachable && !list.failure && !list.superseded && empty(whyNone(group, search)) : h("table", {},
     h("thead", {}, h("tr", {},
       h("th.tick", {}, session.operates && h("input", {
         type: "checkbox", "aria-label": "Choose all", "data-do": "choose-all",

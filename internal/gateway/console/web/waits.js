@@ -11,14 +11,17 @@ const afterMoveMs = 5000;
 const askEveryMs = 3000;
 const rows = 4;
 
+// A staged move begins afresh with the order that finishes it, and what its callers saw before is no longer about it.
+export const episode = (m) => `${m.id} ${m.orderedAt}`;
+
 // fetchSlowest returns the grid's account of the slowest call around a move. The longest so far is kept,
 // as nodes forget after a while.
 export async function fetchSlowest(m, before) {
-  const now = gridNow(), known = before?.move === m.id ? before : undefined;
+  const now = gridNow(), known = before?.episode === episode(m) ? before : undefined;
   if (known && (known.final || now - known.askedAt < askEveryMs)) return known;
   const { calls: [call] = [], rememberedFrom } = await ask("SlowCalls", { move: m.id, limit: 1 });
   return {
-    move: m.id,
+    episode: episode(m),
     askedAt: now,
     final: ended(m) && now > Date.parse(m.timeline.at(-1).at) + afterMoveMs,
     forgotten: Boolean(rememberedFrom),

@@ -162,9 +162,13 @@ func (c *Coordinator) Survey(s *request.Survey, list bool) {
 			s.MovesStaged, s.StagedBytes = s.MovesStaged+1, s.StagedBytes+v.Bytes
 			staged = &request.Staged{Move: v.Id, Ready: v.Ready, ByAutopilot: v.ByAutopilot}
 		case v.Phase == apiv1.Phase_PHASE_QUEUED:
-			s.MovesQueued++
+			if s.MovesQueued++; v.Paused {
+				s.PausedQueued++
+			}
 		default:
-			s.MovesRunning++
+			if s.MovesRunning++; v.Paused {
+				s.PausedRunning++
+			}
 		}
 		if list {
 			s.Moving = append(s.Moving, &request.Moving{Service: m.Service, Source: v.Source, Destination: v.Destination, Committed: !Undecided(m), Staged: staged})

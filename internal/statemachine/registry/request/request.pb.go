@@ -1902,14 +1902,16 @@ func (x *SurveyQuery) GetNow() int64 {
 
 // A Survey is what the registry knows that status and plans need.
 type Survey struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Backups      *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
-	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Groups       []*v1.Group            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	MovesQueued  uint32                 `protobuf:"varint,3,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
-	MovesRunning uint32                 `protobuf:"varint,4,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
-	Autopilot    *v1.Autopilot          `protobuf:"bytes,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
-	Behind       []uint32               `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"` // groups that have not acknowledged all that the registry has told them
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backups       *v1.BackupStatus       `protobuf:"bytes,340,opt,name=backups,proto3" json:"backups,omitempty"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Groups        []*v1.Group            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	MovesQueued   uint32                 `protobuf:"varint,3,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
+	MovesRunning  uint32                 `protobuf:"varint,4,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
+	PausedQueued  uint32                 `protobuf:"varint,43,opt,name=paused_queued,json=pausedQueued,proto3" json:"paused_queued,omitempty"` // of those
+	PausedRunning uint32                 `protobuf:"varint,44,opt,name=paused_running,json=pausedRunning,proto3" json:"paused_running,omitempty"`
+	Autopilot     *v1.Autopilot          `protobuf:"bytes,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
+	Behind        []uint32               `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"` // groups that have not acknowledged all that the registry has told them
 	// For each of those, how far it has acknowledged, and how far it must to have this version.
 	Acked         map[uint32]uint64   `protobuf:"bytes,81,rep,name=acked,proto3" json:"acked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Owed          map[uint32]uint64   `protobuf:"bytes,82,rep,name=owed,proto3" json:"owed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1989,6 +1991,20 @@ func (x *Survey) GetMovesQueued() uint32 {
 func (x *Survey) GetMovesRunning() uint32 {
 	if x != nil {
 		return x.MovesRunning
+	}
+	return 0
+}
+
+func (x *Survey) GetPausedQueued() uint32 {
+	if x != nil {
+		return x.PausedQueued
+	}
+	return 0
+}
+
+func (x *Survey) GetPausedRunning() uint32 {
+	if x != nil {
+		return x.PausedRunning
 	}
 	return 0
 }
@@ -3172,13 +3188,15 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x14.meridian.v1.UserKeyR\x03key\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xc9\a\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\x95\b\n" +
 	"\x06Survey\x124\n" +
 	"\abackups\x18\xd4\x02 \x01(\v2\x19.meridian.v1.BackupStatusR\abackups\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +
 	"\fmoves_queued\x18\x03 \x01(\rR\vmovesQueued\x12#\n" +
-	"\rmoves_running\x18\x04 \x01(\rR\fmovesRunning\x124\n" +
+	"\rmoves_running\x18\x04 \x01(\rR\fmovesRunning\x12#\n" +
+	"\rpaused_queued\x18+ \x01(\rR\fpausedQueued\x12%\n" +
+	"\x0epaused_running\x18, \x01(\rR\rpausedRunning\x124\n" +
 	"\tautopilot\x18\x06 \x01(\v2\x16.meridian.v1.AutopilotR\tautopilot\x12\x16\n" +
 	"\x06behind\x18\b \x03(\rR\x06behind\x129\n" +
 	"\x05acked\x18Q \x03(\v2#.meridian.request.Survey.AckedEntryR\x05acked\x126\n" +
