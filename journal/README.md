@@ -174,6 +174,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 - [gateways-come-and-go](gateways-come-and-go.md): adding and removing a gateway as two kinds of replacement.
 - [read-only-folders](read-only-folders.md): where a node in a container keeps what it used to write beside its keys.
+- [metrics-for-each-method](metrics-for-each-method.md): counting at the gateway, and bounding series whose labels clients choose.
 - [groups-of-other-sizes](groups-of-other-sizes.md): how a node knows another group's size, and why a guess that is too low does no harm.
 - [backups](backups.md): a consistent cut with no pause, why ranges of pairs are stored and not files, and pruning without locks.
 - [patches in backups](patches-in-backups.md): why a few writes made a backup store nearly everything again.

@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xe1\x1d\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x14api/v1/metrics.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto2\xb6\x1e\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Query\x12\x19.meridian.v1.QueryRequest\x1a\x1a.meridian.v1.QueryResponse\x12>\n" +
@@ -72,7 +72,8 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\x05Usage\x12\x19.meridian.v1.UsageRequest\x1a\x1a.meridian.v1.UsageResponse\x12A\n" +
 	"\n" +
 	"AddUserKey\x12\x1e.meridian.v1.AddUserKeyRequest\x1a\x13.meridian.v1.Tenant\x12G\n" +
-	"\rRemoveUserKey\x12!.meridian.v1.RemoveUserKeyRequest\x1a\x13.meridian.v1.Tenant\x12K\n" +
+	"\rRemoveUserKey\x12!.meridian.v1.RemoveUserKeyRequest\x1a\x13.meridian.v1.Tenant\x12S\n" +
+	"\fMeterMethods\x12 .meridian.v1.MeterMethodsRequest\x1a!.meridian.v1.MeterMethodsResponse\x12K\n" +
 	"\tSetEgress\x12\x1d.meridian.v1.SetEgressRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12K\n" +
 	"\tSetSecret\x12\x1d.meridian.v1.SetSecretRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12Q\n" +
 	"\fDeleteSecret\x12 .meridian.v1.DeleteSecretRequest\x1a\x1f.meridian.v1.ListEgressResponse\x12M\n" +
@@ -131,59 +132,61 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*UsageRequest)(nil),            // 41: meridian.v1.UsageRequest
 	(*AddUserKeyRequest)(nil),       // 42: meridian.v1.AddUserKeyRequest
 	(*RemoveUserKeyRequest)(nil),    // 43: meridian.v1.RemoveUserKeyRequest
-	(*SetEgressRequest)(nil),        // 44: meridian.v1.SetEgressRequest
-	(*SetSecretRequest)(nil),        // 45: meridian.v1.SetSecretRequest
-	(*DeleteSecretRequest)(nil),     // 46: meridian.v1.DeleteSecretRequest
-	(*ListEgressRequest)(nil),       // 47: meridian.v1.ListEgressRequest
-	(*ResumeEgressRequest)(nil),     // 48: meridian.v1.ResumeEgressRequest
-	(*IssueTokenRequest)(nil),       // 49: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),      // 50: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),       // 51: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),            // 52: meridian.v1.AuditRequest
-	(*CallResponse)(nil),            // 53: meridian.v1.CallResponse
-	(*QueryResponse)(nil),           // 54: meridian.v1.QueryResponse
-	(*WhereResponse)(nil),           // 55: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),          // 56: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),         // 57: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),          // 58: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil),    // 59: meridian.v1.ListServicesResponse
-	(*LogsResponse)(nil),            // 60: meridian.v1.LogsResponse
-	(*InspectResponse)(nil),         // 61: meridian.v1.InspectResponse
-	(*AbandonResponse)(nil),         // 62: meridian.v1.AbandonResponse
-	(*ExportResponse)(nil),          // 63: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),          // 64: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),           // 65: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),       // 66: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),           // 67: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),       // 68: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),             // 69: meridian.v1.Explanation
-	(*CancelResponse)(nil),          // 70: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),           // 71: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),            // 72: meridian.v1.PlanResponse
-	(*PinResponse)(nil),             // 73: meridian.v1.PinResponse
-	(*Autopilot)(nil),               // 74: meridian.v1.Autopilot
-	(*StatusResponse)(nil),          // 75: meridian.v1.StatusResponse
-	(*TopResponse)(nil),             // 76: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),       // 77: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),        // 78: meridian.v1.AddGroupResponse
-	(*SetModuleBudgetResponse)(nil), // 79: meridian.v1.SetModuleBudgetResponse
-	(*DrainResponse)(nil),           // 80: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),     // 81: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),      // 82: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),      // 83: meridian.v1.TrustDisksResponse
-	(*RolloutResponse)(nil),         // 84: meridian.v1.RolloutResponse
-	(*BackupResponse)(nil),          // 85: meridian.v1.BackupResponse
-	(*SnapshotResponse)(nil),        // 86: meridian.v1.SnapshotResponse
-	(*Tenant)(nil),                  // 87: meridian.v1.Tenant
-	(*DeleteTenantResponse)(nil),    // 88: meridian.v1.DeleteTenantResponse
-	(*ListTenantsResponse)(nil),     // 89: meridian.v1.ListTenantsResponse
-	(*SetAudienceResponse)(nil),     // 90: meridian.v1.SetAudienceResponse
-	(*UsageResponse)(nil),           // 91: meridian.v1.UsageResponse
-	(*ListEgressResponse)(nil),      // 92: meridian.v1.ListEgressResponse
-	(*IssueTokenResponse)(nil),      // 93: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),     // 94: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),      // 95: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),           // 96: meridian.v1.AuditResponse
+	(*MeterMethodsRequest)(nil),     // 44: meridian.v1.MeterMethodsRequest
+	(*SetEgressRequest)(nil),        // 45: meridian.v1.SetEgressRequest
+	(*SetSecretRequest)(nil),        // 46: meridian.v1.SetSecretRequest
+	(*DeleteSecretRequest)(nil),     // 47: meridian.v1.DeleteSecretRequest
+	(*ListEgressRequest)(nil),       // 48: meridian.v1.ListEgressRequest
+	(*ResumeEgressRequest)(nil),     // 49: meridian.v1.ResumeEgressRequest
+	(*IssueTokenRequest)(nil),       // 50: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),      // 51: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),       // 52: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),            // 53: meridian.v1.AuditRequest
+	(*CallResponse)(nil),            // 54: meridian.v1.CallResponse
+	(*QueryResponse)(nil),           // 55: meridian.v1.QueryResponse
+	(*WhereResponse)(nil),           // 56: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),          // 57: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),         // 58: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),          // 59: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil),    // 60: meridian.v1.ListServicesResponse
+	(*LogsResponse)(nil),            // 61: meridian.v1.LogsResponse
+	(*InspectResponse)(nil),         // 62: meridian.v1.InspectResponse
+	(*AbandonResponse)(nil),         // 63: meridian.v1.AbandonResponse
+	(*ExportResponse)(nil),          // 64: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),          // 65: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),           // 66: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),       // 67: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),           // 68: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),       // 69: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),             // 70: meridian.v1.Explanation
+	(*CancelResponse)(nil),          // 71: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),           // 72: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),            // 73: meridian.v1.PlanResponse
+	(*PinResponse)(nil),             // 74: meridian.v1.PinResponse
+	(*Autopilot)(nil),               // 75: meridian.v1.Autopilot
+	(*StatusResponse)(nil),          // 76: meridian.v1.StatusResponse
+	(*TopResponse)(nil),             // 77: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),       // 78: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),        // 79: meridian.v1.AddGroupResponse
+	(*SetModuleBudgetResponse)(nil), // 80: meridian.v1.SetModuleBudgetResponse
+	(*DrainResponse)(nil),           // 81: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),     // 82: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),      // 83: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),      // 84: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),         // 85: meridian.v1.RolloutResponse
+	(*BackupResponse)(nil),          // 86: meridian.v1.BackupResponse
+	(*SnapshotResponse)(nil),        // 87: meridian.v1.SnapshotResponse
+	(*Tenant)(nil),                  // 88: meridian.v1.Tenant
+	(*DeleteTenantResponse)(nil),    // 89: meridian.v1.DeleteTenantResponse
+	(*ListTenantsResponse)(nil),     // 90: meridian.v1.ListTenantsResponse
+	(*SetAudienceResponse)(nil),     // 91: meridian.v1.SetAudienceResponse
+	(*UsageResponse)(nil),           // 92: meridian.v1.UsageResponse
+	(*MeterMethodsResponse)(nil),    // 93: meridian.v1.MeterMethodsResponse
+	(*ListEgressResponse)(nil),      // 94: meridian.v1.ListEgressResponse
+	(*IssueTokenResponse)(nil),      // 95: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),     // 96: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),      // 97: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),           // 98: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -230,70 +233,72 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	41, // 41: meridian.v1.Grid.Usage:input_type -> meridian.v1.UsageRequest
 	42, // 42: meridian.v1.Grid.AddUserKey:input_type -> meridian.v1.AddUserKeyRequest
 	43, // 43: meridian.v1.Grid.RemoveUserKey:input_type -> meridian.v1.RemoveUserKeyRequest
-	44, // 44: meridian.v1.Grid.SetEgress:input_type -> meridian.v1.SetEgressRequest
-	45, // 45: meridian.v1.Grid.SetSecret:input_type -> meridian.v1.SetSecretRequest
-	46, // 46: meridian.v1.Grid.DeleteSecret:input_type -> meridian.v1.DeleteSecretRequest
-	47, // 47: meridian.v1.Grid.ListEgress:input_type -> meridian.v1.ListEgressRequest
-	48, // 48: meridian.v1.Grid.ResumeEgress:input_type -> meridian.v1.ResumeEgressRequest
-	49, // 49: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	50, // 50: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	51, // 51: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	52, // 52: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	53, // 53: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	54, // 54: meridian.v1.Grid.Query:output_type -> meridian.v1.QueryResponse
-	55, // 55: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	56, // 56: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	57, // 57: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	58, // 58: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	59, // 59: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	60, // 60: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
-	61, // 61: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
-	62, // 62: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
-	63, // 63: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	64, // 64: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	65, // 65: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	65, // 66: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	66, // 67: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	67, // 68: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	68, // 69: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	69, // 70: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	70, // 71: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	71, // 72: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	72, // 73: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	73, // 74: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	74, // 75: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	74, // 76: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	75, // 77: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	76, // 78: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	77, // 79: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	78, // 80: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	79, // 81: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
-	80, // 82: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	81, // 83: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	82, // 84: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	83, // 85: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	84, // 86: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
-	85, // 87: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
-	86, // 88: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
-	87, // 89: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
-	87, // 90: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
-	88, // 91: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
-	89, // 92: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
-	90, // 93: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
-	91, // 94: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
-	87, // 95: meridian.v1.Grid.AddUserKey:output_type -> meridian.v1.Tenant
-	87, // 96: meridian.v1.Grid.RemoveUserKey:output_type -> meridian.v1.Tenant
-	92, // 97: meridian.v1.Grid.SetEgress:output_type -> meridian.v1.ListEgressResponse
-	92, // 98: meridian.v1.Grid.SetSecret:output_type -> meridian.v1.ListEgressResponse
-	92, // 99: meridian.v1.Grid.DeleteSecret:output_type -> meridian.v1.ListEgressResponse
-	92, // 100: meridian.v1.Grid.ListEgress:output_type -> meridian.v1.ListEgressResponse
-	92, // 101: meridian.v1.Grid.ResumeEgress:output_type -> meridian.v1.ListEgressResponse
-	93, // 102: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	94, // 103: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	95, // 104: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	96, // 105: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	53, // [53:106] is the sub-list for method output_type
-	0,  // [0:53] is the sub-list for method input_type
+	44, // 44: meridian.v1.Grid.MeterMethods:input_type -> meridian.v1.MeterMethodsRequest
+	45, // 45: meridian.v1.Grid.SetEgress:input_type -> meridian.v1.SetEgressRequest
+	46, // 46: meridian.v1.Grid.SetSecret:input_type -> meridian.v1.SetSecretRequest
+	47, // 47: meridian.v1.Grid.DeleteSecret:input_type -> meridian.v1.DeleteSecretRequest
+	48, // 48: meridian.v1.Grid.ListEgress:input_type -> meridian.v1.ListEgressRequest
+	49, // 49: meridian.v1.Grid.ResumeEgress:input_type -> meridian.v1.ResumeEgressRequest
+	50, // 50: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	51, // 51: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	52, // 52: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	53, // 53: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	54, // 54: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	55, // 55: meridian.v1.Grid.Query:output_type -> meridian.v1.QueryResponse
+	56, // 56: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	57, // 57: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	58, // 58: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	59, // 59: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	60, // 60: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	61, // 61: meridian.v1.Grid.Logs:output_type -> meridian.v1.LogsResponse
+	62, // 62: meridian.v1.Grid.Inspect:output_type -> meridian.v1.InspectResponse
+	63, // 63: meridian.v1.Grid.Abandon:output_type -> meridian.v1.AbandonResponse
+	64, // 64: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	65, // 65: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	66, // 66: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	66, // 67: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	67, // 68: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	68, // 69: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	69, // 70: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	70, // 71: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	71, // 72: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	72, // 73: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	73, // 74: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	74, // 75: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	75, // 76: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	75, // 77: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	76, // 78: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	77, // 79: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	78, // 80: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	79, // 81: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	80, // 82: meridian.v1.Grid.SetModuleBudget:output_type -> meridian.v1.SetModuleBudgetResponse
+	81, // 83: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	82, // 84: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	83, // 85: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	84, // 86: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	85, // 87: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	86, // 88: meridian.v1.Grid.Backup:output_type -> meridian.v1.BackupResponse
+	87, // 89: meridian.v1.Grid.Snapshot:output_type -> meridian.v1.SnapshotResponse
+	88, // 90: meridian.v1.Grid.CreateTenant:output_type -> meridian.v1.Tenant
+	88, // 91: meridian.v1.Grid.SetTenant:output_type -> meridian.v1.Tenant
+	89, // 92: meridian.v1.Grid.DeleteTenant:output_type -> meridian.v1.DeleteTenantResponse
+	90, // 93: meridian.v1.Grid.ListTenants:output_type -> meridian.v1.ListTenantsResponse
+	91, // 94: meridian.v1.Grid.SetAudience:output_type -> meridian.v1.SetAudienceResponse
+	92, // 95: meridian.v1.Grid.Usage:output_type -> meridian.v1.UsageResponse
+	88, // 96: meridian.v1.Grid.AddUserKey:output_type -> meridian.v1.Tenant
+	88, // 97: meridian.v1.Grid.RemoveUserKey:output_type -> meridian.v1.Tenant
+	93, // 98: meridian.v1.Grid.MeterMethods:output_type -> meridian.v1.MeterMethodsResponse
+	94, // 99: meridian.v1.Grid.SetEgress:output_type -> meridian.v1.ListEgressResponse
+	94, // 100: meridian.v1.Grid.SetSecret:output_type -> meridian.v1.ListEgressResponse
+	94, // 101: meridian.v1.Grid.DeleteSecret:output_type -> meridian.v1.ListEgressResponse
+	94, // 102: meridian.v1.Grid.ListEgress:output_type -> meridian.v1.ListEgressResponse
+	94, // 103: meridian.v1.Grid.ResumeEgress:output_type -> meridian.v1.ListEgressResponse
+	95, // 104: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	96, // 105: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	97, // 106: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	98, // 107: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	54, // [54:108] is the sub-list for method output_type
+	0,  // [0:54] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -309,6 +314,7 @@ func file_api_v1_grid_proto_init() {
 	file_api_v1_debug_proto_init()
 	file_api_v1_egress_proto_init()
 	file_api_v1_groups_proto_init()
+	file_api_v1_metrics_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_rollout_proto_init()
 	file_api_v1_services_proto_init()

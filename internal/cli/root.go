@@ -37,7 +37,7 @@ func sections() []section {
 			whereCommand(), servicesCommand(), exportCommand(), importCommand(), openCommand(), closeCommand(),
 		}},
 		{"Watch:", []*cobra.Command{
-			statusCommand(), topCommand(), slowCommand(), modulesCommand(), usageCommand(), consoleCommand(),
+			statusCommand(), topCommand(), metricsCommand(), slowCommand(), modulesCommand(), usageCommand(), consoleCommand(),
 		}},
 		{"Move:", []*cobra.Command{
 			moveCommand(), swapCommand(), movesCommand(),
@@ -45,7 +45,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			rolloutCommand(), restartCommand(), canStopCommand(), replaceCommand(), addGroupCommand(), addGatewayCommand(), removeGatewayCommand(),
+			rolloutCommand(), restartCommand(), canStopCommand(), metricsCommand(), replaceCommand(), addGroupCommand(), addGatewayCommand(), removeGatewayCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), egressCommand(), secretCommand(), tokenCommand(), userKeyCommand(), auditCommand(),
 		}},
 		{"Back up:", []*cobra.Command{

@@ -32,7 +32,7 @@ var promisedRoles = map[token.Role]string{
 	token.Call:   "Call Query",
 	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory ListTenants Usage ListEgress",
 	token.Deploy: "Deploy Upgrade Delete Export Import Logs Inspect Abandon SetAudience",
-	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot SetModuleBudget AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
+	token.Operate: "MeterMethods Order MoveBack Cancel Steer Pin SetAutopilot SetModuleBudget AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
 		"IssueToken RevokeToken ListTokens Audit CreateTenant SetTenant DeleteTenant Backup Snapshot SetEgress ResumeEgress SetSecret DeleteSecret " +
 		"AddUserKey RemoveUserKey",
 }

@@ -5,15 +5,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"meridian/internal/gateway/methods"
 	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/outcome"
 )
 
-// metrics describes one gateway. No label takes its value from a client: there is none for an address, a method
+// metrics describes one gateway. Apart from those of package methods, no label takes its value from a client: there is none for an address, a method
 // or a subject. `meridian top` names the services whose calls are held or refused.
 type metrics struct {
 	registry      *prometheus.Registry
 	grid          *gridMetrics
+	methods       methods.Meter
 	calls         [outcome.Codes]prometheus.Counter
 	queries       [outcome.Codes]prometheus.Counter
 	querySeconds  prometheus.Histogram
@@ -86,6 +88,12 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	add.NewCounterFunc(counter("reroutes_total", "Times that a service turned out to have moved."), func() float64 { return float64(stats().Reroutes) })
 	add.NewGaugeFunc(gauge("leaders", "Groups, the registry among them, whose leader is known."), func() float64 { return float64(stats().Leaders) })
 
+	g.cfg.Router.Meter(func(address []byte) router.Counter {
+		if s := m.methods.Find(address); s != nil {
+			return s.Count
+		}
+		return nil
+	})
 	m.grid = &gridMetrics{gateway: g}
 	m.registry.MustRegister(m.grid, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, collector := range g.cfg.Metrics {

@@ -194,6 +194,7 @@ func (g *Gateway) pollRevocations(confirmed bool) bool {
 	g.bearers.revoked.update(index, list.Ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()
+	g.metrics.methods.Set(list.Metered)
 	g.admin.SettledWall(list.SettledWall)
 	g.revokeEndedKeys()
 	g.learnTenants(list.TenantsVersion)

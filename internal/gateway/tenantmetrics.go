@@ -21,6 +21,7 @@ const usageTimeout = 3 * time.Second
 func (g *Gateway) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	caller, usage := admin.Caller(r.Context()), prometheus.NewRegistry()
 	usage.MustRegister(overdueMetrics(g.admin.OverdueServices(r.Context(), g.metrics.grid.current())))
+	usage.MustRegister(g.metrics.methods.Without(g.admin.Hides(r.Context())))
 	sources := prometheus.Gatherers{usage}
 	if caller.Tenant == "" {
 		sources = append(sources, g.metrics.registry)

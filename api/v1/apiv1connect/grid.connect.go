@@ -121,6 +121,8 @@ const (
 	GridAddUserKeyProcedure = "/meridian.v1.Grid/AddUserKey"
 	// GridRemoveUserKeyProcedure is the fully-qualified name of the Grid's RemoveUserKey RPC.
 	GridRemoveUserKeyProcedure = "/meridian.v1.Grid/RemoveUserKey"
+	// GridMeterMethodsProcedure is the fully-qualified name of the Grid's MeterMethods RPC.
+	GridMeterMethodsProcedure = "/meridian.v1.Grid/MeterMethods"
 	// GridSetEgressProcedure is the fully-qualified name of the Grid's SetEgress RPC.
 	GridSetEgressProcedure = "/meridian.v1.Grid/SetEgress"
 	// GridSetSecretProcedure is the fully-qualified name of the Grid's SetSecret RPC.
@@ -237,6 +239,8 @@ type GridClient interface {
 	AddUserKey(context.Context, *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error)
 	// RemoveUserKey ends all tokens of a key, as RevokeToken ends one. Role: operate, or the tenant's deploy.
 	RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error)
+	// MeterMethods names the services and classes whose methods have metrics, at every gateway within a few seconds. Role: operate.
+	MeterMethods(context.Context, *connect.Request[v1.MeterMethodsRequest]) (*connect.Response[v1.MeterMethodsResponse], error)
 	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
 	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
@@ -532,6 +536,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("RemoveUserKey")),
 			connect.WithClientOptions(opts...),
 		),
+		meterMethods: connect.NewClient[v1.MeterMethodsRequest, v1.MeterMethodsResponse](
+			httpClient,
+			baseURL+GridMeterMethodsProcedure,
+			connect.WithSchema(gridMethods.ByName("MeterMethods")),
+			connect.WithClientOptions(opts...),
+		),
 		setEgress: connect.NewClient[v1.SetEgressRequest, v1.ListEgressResponse](
 			httpClient,
 			baseURL+GridSetEgressProcedure,
@@ -635,6 +645,7 @@ type gridClient struct {
 	usage           *connect.Client[v1.UsageRequest, v1.UsageResponse]
 	addUserKey      *connect.Client[v1.AddUserKeyRequest, v1.Tenant]
 	removeUserKey   *connect.Client[v1.RemoveUserKeyRequest, v1.Tenant]
+	meterMethods    *connect.Client[v1.MeterMethodsRequest, v1.MeterMethodsResponse]
 	setEgress       *connect.Client[v1.SetEgressRequest, v1.ListEgressResponse]
 	setSecret       *connect.Client[v1.SetSecretRequest, v1.ListEgressResponse]
 	deleteSecret    *connect.Client[v1.DeleteSecretRequest, v1.ListEgressResponse]
@@ -866,6 +877,11 @@ func (c *gridClient) RemoveUserKey(ctx context.Context, req *connect.Request[v1.
 	return c.removeUserKey.CallUnary(ctx, req)
 }
 
+// MeterMethods calls meridian.v1.Grid.MeterMethods.
+func (c *gridClient) MeterMethods(ctx context.Context, req *connect.Request[v1.MeterMethodsRequest]) (*connect.Response[v1.MeterMethodsResponse], error) {
+	return c.meterMethods.CallUnary(ctx, req)
+}
+
 // SetEgress calls meridian.v1.Grid.SetEgress.
 func (c *gridClient) SetEgress(ctx context.Context, req *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {
 	return c.setEgress.CallUnary(ctx, req)
@@ -1007,6 +1023,8 @@ type GridHandler interface {
 	AddUserKey(context.Context, *connect.Request[v1.AddUserKeyRequest]) (*connect.Response[v1.Tenant], error)
 	// RemoveUserKey ends all tokens of a key, as RevokeToken ends one. Role: operate, or the tenant's deploy.
 	RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error)
+	// MeterMethods names the services and classes whose methods have metrics, at every gateway within a few seconds. Role: operate.
+	MeterMethods(context.Context, *connect.Request[v1.MeterMethodsRequest]) (*connect.Response[v1.MeterMethodsResponse], error)
 	// SetEgress allows or denies hosts to a tenant's services. It returns when every gateway that reaches the registry goes by that. Role: operate.
 	SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error)
 	// SetSecret keeps a value that requests to the outside can name. It returns as SetEgress does. Role: operate, or the tenant's deploy.
@@ -1298,6 +1316,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("RemoveUserKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridMeterMethodsHandler := connect.NewUnaryHandler(
+		GridMeterMethodsProcedure,
+		svc.MeterMethods,
+		connect.WithSchema(gridMethods.ByName("MeterMethods")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridSetEgressHandler := connect.NewUnaryHandler(
 		GridSetEgressProcedure,
 		svc.SetEgress,
@@ -1442,6 +1466,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridAddUserKeyHandler.ServeHTTP(w, r)
 		case GridRemoveUserKeyProcedure:
 			gridRemoveUserKeyHandler.ServeHTTP(w, r)
+		case GridMeterMethodsProcedure:
+			gridMeterMethodsHandler.ServeHTTP(w, r)
 		case GridSetEgressProcedure:
 			gridSetEgressHandler.ServeHTTP(w, r)
 		case GridSetSecretProcedure:
@@ -1643,6 +1669,10 @@ func (UnimplementedGridHandler) AddUserKey(context.Context, *connect.Request[v1.
 
 func (UnimplementedGridHandler) RemoveUserKey(context.Context, *connect.Request[v1.RemoveUserKeyRequest]) (*connect.Response[v1.Tenant], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.RemoveUserKey is not implemented"))
+}
+
+func (UnimplementedGridHandler) MeterMethods(context.Context, *connect.Request[v1.MeterMethodsRequest]) (*connect.Response[v1.MeterMethodsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.MeterMethods is not implemented"))
 }
 
 func (UnimplementedGridHandler) SetEgress(context.Context, *connect.Request[v1.SetEgressRequest]) (*connect.Response[v1.ListEgressResponse], error) {

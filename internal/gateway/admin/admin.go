@@ -92,6 +92,7 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridResumeEgressProcedure:    token.Operate,
 	apiv1connect.GridSetSecretProcedure:       token.Operate,
 	apiv1connect.GridDeleteSecretProcedure:    token.Operate,
+	apiv1connect.GridMeterMethodsProcedure:    token.Operate,
 	apiv1connect.GridAuditProcedure:           token.Operate,
 }
 
@@ -256,7 +257,7 @@ func mayUndo(c *request.Command) bool {
 		return kind.Order.AutopilotAfter == nil
 	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
 		*request.Command_SetAutopilot, *request.Command_SetModuleBudget, *request.Command_Drain, *request.Command_CondemnGroup, *request.Command_SetAudience, *request.Command_SetTenant,
-		*request.Command_SetEgress, *request.Command_SetSecret, *request.Command_AddUserKey, *request.Command_RemoveUserKey:
+		*request.Command_MeterMethods, *request.Command_SetEgress, *request.Command_SetSecret, *request.Command_AddUserKey, *request.Command_RemoveUserKey:
 		return true
 	}
 	return false

@@ -60,7 +60,7 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 	r.cfg.Timeline.Serve()
 	r.do(func() {
 		for i := range calls {
-			r.tracker.accept(&calls[i], done)
+			r.tracker.accept(&calls[i], r.meteredCall(&calls[i], done))
 		}
 	})
 }

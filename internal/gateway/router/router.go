@@ -70,6 +70,7 @@ type Router struct {
 	querier  *querier
 
 	standIn           func(*control.Question) *control.Report
+	findCounter       func(address []byte) Counter
 	regained          func(grid.GroupID)
 	instructed        func(from grid.GroupID, instructions []byte)
 	ticking, flushing bool

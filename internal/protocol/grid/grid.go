@@ -113,6 +113,7 @@ func Minority(n int) int { return n - Majority(n) }
 const (
 	MaxReplicas     = 9        // in one group
 	MaxGateways     = 1024     // at a time
+	MaxMetered      = 32       // services and classes with metrics for each method
 	MaxAddressBytes = 128      // of a service's address
 	MaxMethodBytes  = 128      // of a method's name
 	MaxBodyBytes    = 1 << 20  // of a call or a reply

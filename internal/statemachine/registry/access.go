@@ -141,7 +141,7 @@ func (r *Registry) listTokens(in scope) *apiv1.ListTokensResponse {
 }
 
 func (r *Registry) revocations(userKeysKnown uint64) *request.Revocations {
-	revoked := &request.Revocations{TenantsVersion: r.state.TenantsVersion, SettledWall: int64(r.env.SettledWall()), UserKeys: r.userKeys(userKeysKnown)}
+	revoked := &request.Revocations{Metered: r.metered(), TenantsVersion: r.state.TenantsVersion, SettledWall: int64(r.env.SettledWall()), UserKeys: r.userKeys(userKeysKnown)}
 	for _, id := range r.records.Scan(record.Key(record.RevokedKeys), nil) {
 		revoked.Ids = append(revoked.Ids, string(id))
 	}

@@ -113,6 +113,8 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return r.addUserKey(c, kind.AddUserKey)
 	case *request.Command_RemoveUserKey:
 		return r.removeUserKey(c, kind.RemoveUserKey)
+	case *request.Command_MeterMethods:
+		return r.meterMethods(c, kind.MeterMethods)
 	case *request.Command_SetEgress:
 		return r.setEgress(c, kind.SetEgress)
 	case *request.Command_SetSecret:

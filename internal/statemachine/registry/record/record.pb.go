@@ -61,6 +61,8 @@ type State struct {
 	ModuleBudget    int64    `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"` // of a new group; 0 for the default
 	TenantsVersion  uint64   `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
 	UserKeysVersion uint64   `protobuf:"varint,75,opt,name=user_keys_version,json=userKeysVersion,proto3" json:"user_keys_version,omitempty"`
+	Metered         []string `protobuf:"bytes,870,rep,name=metered,proto3" json:"metered,omitempty"`                               // see v1.MeterMethodsResponse
+	MeteredAsOf     uint64   `protobuf:"varint,871,opt,name=metered_as_of,json=meteredAsOf,proto3" json:"metered_as_of,omitempty"` // see registry/overtaking.go
 	EgressVersion   uint64   `protobuf:"varint,690,opt,name=egress_version,json=egressVersion,proto3" json:"egress_version,omitempty"`
 	EgressHeld      bool     `protobuf:"varint,691,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"` // since a restore
 	// The credit of the registry's own disks: see control.DiskCredit.
@@ -336,6 +338,20 @@ func (x *State) GetTenantsVersion() uint64 {
 func (x *State) GetUserKeysVersion() uint64 {
 	if x != nil {
 		return x.UserKeysVersion
+	}
+	return 0
+}
+
+func (x *State) GetMetered() []string {
+	if x != nil {
+		return x.Metered
+	}
+	return nil
+}
+
+func (x *State) GetMeteredAsOf() uint64 {
+	if x != nil {
+		return x.MeteredAsOf
 	}
 	return 0
 }
@@ -2110,7 +2126,7 @@ var File_internal_statemachine_registry_record_record_proto protoreflect.FileDes
 
 const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xf8\v\n" +
+	"2internal/statemachine/registry/record/record.proto\x12\x0fmeridian.record\x1a\x14api/v1/backups.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a4internal/statemachine/registry/request/request.proto\"\xb8\f\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -2153,7 +2169,9 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"lastModule\x12#\n" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12'\n" +
 	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12*\n" +
-	"\x11user_keys_version\x18K \x01(\x04R\x0fuserKeysVersion\x12&\n" +
+	"\x11user_keys_version\x18K \x01(\x04R\x0fuserKeysVersion\x12\x19\n" +
+	"\ametered\x18\xe6\x06 \x03(\tR\ametered\x12#\n" +
+	"\rmetered_as_of\x18\xe7\x06 \x01(\x04R\vmeteredAsOf\x12&\n" +
 	"\x0eegress_version\x18\xb2\x05 \x01(\x04R\regressVersion\x12 \n" +
 	"\vegress_held\x18\xb3\x05 \x01(\bR\n" +
 	"egressHeld\x12\x18\n" +

@@ -139,6 +139,7 @@ type Command struct {
 	//	*Command_SetAudience
 	//	*Command_AddUserKey
 	//	*Command_RemoveUserKey
+	//	*Command_MeterMethods
 	//	*Command_SetEgress
 	//	*Command_SetSecret
 	//	*Command_ResumeEgress
@@ -548,6 +549,15 @@ func (x *Command) GetRemoveUserKey() *v1.RemoveUserKeyRequest {
 	return nil
 }
 
+func (x *Command) GetMeterMethods() *v1.MeterMethodsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MeterMethods); ok {
+			return x.MeterMethods
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetEgress() *v1.SetEgressRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetEgress); ok {
@@ -691,6 +701,10 @@ type Command_RemoveUserKey struct {
 	RemoveUserKey *v1.RemoveUserKeyRequest `protobuf:"bytes,76,opt,name=remove_user_key,json=removeUserKey,proto3,oneof"` // v1.Tenant
 }
 
+type Command_MeterMethods struct {
+	MeterMethods *v1.MeterMethodsRequest `protobuf:"bytes,870,opt,name=meter_methods,json=meterMethods,proto3,oneof"` // MeterMethodsResponse
+}
+
 type Command_SetEgress struct {
 	SetEgress *v1.SetEgressRequest `protobuf:"bytes,690,opt,name=set_egress,json=setEgress,proto3,oneof"` // EgressRulesList. The gateway has made its hosts canonical
 }
@@ -758,6 +772,8 @@ func (*Command_SetAudience) isCommand_Kind() {}
 func (*Command_AddUserKey) isCommand_Kind() {}
 
 func (*Command_RemoveUserKey) isCommand_Kind() {}
+
+func (*Command_MeterMethods) isCommand_Kind() {}
 
 func (*Command_SetEgress) isCommand_Kind() {}
 
@@ -1670,6 +1686,7 @@ func (*Query_EgressPolicy) isQuery_Kind() {}
 type Revocations struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Ids            []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Metered        []string               `protobuf:"bytes,870,rep,name=metered,proto3" json:"metered,omitempty"`                                    // see v1.MeterMethodsResponse
 	TenantsVersion uint64                 `protobuf:"varint,2,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"` // rises when a tenant is created, set or deleted
 	SettledWall    int64                  `protobuf:"varint,3,opt,name=settled_wall,json=settledWall,proto3" json:"settled_wall,omitempty"`          // see Command
 	UserKeys       *UserKeys              `protobuf:"bytes,4,opt,name=user_keys,json=userKeys,proto3" json:"user_keys,omitempty"`                    // the registry leaves it out if the asker has its version
@@ -1710,6 +1727,13 @@ func (*Revocations) Descriptor() ([]byte, []int) {
 func (x *Revocations) GetIds() []string {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *Revocations) GetMetered() []string {
+	if x != nil {
+		return x.Metered
 	}
 	return nil
 }
@@ -3045,7 +3069,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xba\x12\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x14api/v1/metrics.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x84\x13\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -3096,7 +3120,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudience\x12@\n" +
 	"\fadd_user_key\x18K \x01(\v2\x1c.meridian.request.AddUserKeyH\x00R\n" +
 	"addUserKey\x12K\n" +
-	"\x0fremove_user_key\x18L \x01(\v2!.meridian.v1.RemoveUserKeyRequestH\x00R\rremoveUserKey\x12?\n" +
+	"\x0fremove_user_key\x18L \x01(\v2!.meridian.v1.RemoveUserKeyRequestH\x00R\rremoveUserKey\x12H\n" +
+	"\rmeter_methods\x18\xe6\x06 \x01(\v2 .meridian.v1.MeterMethodsRequestH\x00R\fmeterMethods\x12?\n" +
 	"\n" +
 	"set_egress\x18\xb2\x05 \x01(\v2\x1d.meridian.v1.SetEgressRequestH\x00R\tsetEgress\x12=\n" +
 	"\n" +
@@ -3167,9 +3192,10 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06egress\x18\xb2\x05 \x01(\v2\x1e.meridian.v1.ListEgressRequestH\x00R\x06egress\x12E\n" +
 	"\regress_policy\x18\xb3\x05 \x01(\v2\x1d.meridian.request.EgressQueryH\x00R\fegressPolicyB\x06\n" +
 	"\x04kindB\t\n" +
-	"\a_tenant\"\xa4\x01\n" +
+	"\a_tenant\"\xbf\x01\n" +
 	"\vRevocations\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\x12'\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
+	"\ametered\x18\xe6\x06 \x03(\tR\ametered\x12'\n" +
 	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\x12!\n" +
 	"\fsettled_wall\x18\x03 \x01(\x03R\vsettledWall\x127\n" +
 	"\tuser_keys\x18\x04 \x01(\v2\x1a.meridian.request.UserKeysR\buserKeys\"\xc4\x01\n" +
@@ -3367,21 +3393,22 @@ var file_internal_statemachine_registry_request_request_proto_goTypes = []any{
 	(*v1.DeleteTenantRequest)(nil),    // 51: meridian.v1.DeleteTenantRequest
 	(*v1.SetAudienceRequest)(nil),     // 52: meridian.v1.SetAudienceRequest
 	(*v1.RemoveUserKeyRequest)(nil),   // 53: meridian.v1.RemoveUserKeyRequest
-	(*v1.SetEgressRequest)(nil),       // 54: meridian.v1.SetEgressRequest
-	(*v1.OrderRequest)(nil),           // 55: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),            // 56: meridian.v1.Explanation
-	(*upgrade.Order)(nil),             // 57: meridian.upgrade.Order
-	(*v1.ListServicesRequest)(nil),    // 58: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),       // 59: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),       // 60: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),      // 61: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),           // 62: meridian.v1.AuditRequest
-	(*v1.ListTenantsRequest)(nil),     // 63: meridian.v1.ListTenantsRequest
-	(*v1.ListEgressRequest)(nil),      // 64: meridian.v1.ListEgressRequest
-	(*v1.UserKey)(nil),                // 65: meridian.v1.UserKey
-	(*v1.BackupStatus)(nil),           // 66: meridian.v1.BackupStatus
-	(*v1.Group)(nil),                  // 67: meridian.v1.Group
-	(*v1.Autopilot)(nil),              // 68: meridian.v1.Autopilot
+	(*v1.MeterMethodsRequest)(nil),    // 54: meridian.v1.MeterMethodsRequest
+	(*v1.SetEgressRequest)(nil),       // 55: meridian.v1.SetEgressRequest
+	(*v1.OrderRequest)(nil),           // 56: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),            // 57: meridian.v1.Explanation
+	(*upgrade.Order)(nil),             // 58: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil),    // 59: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),       // 60: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),       // 61: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),      // 62: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),           // 63: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),     // 64: meridian.v1.ListTenantsRequest
+	(*v1.ListEgressRequest)(nil),      // 65: meridian.v1.ListEgressRequest
+	(*v1.UserKey)(nil),                // 66: meridian.v1.UserKey
+	(*v1.BackupStatus)(nil),           // 67: meridian.v1.BackupStatus
+	(*v1.Group)(nil),                  // 68: meridian.v1.Group
+	(*v1.Autopilot)(nil),              // 69: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	8,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
@@ -3410,51 +3437,52 @@ var file_internal_statemachine_registry_request_request_proto_depIdxs = []int32{
 	52, // 23: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
 	14, // 24: meridian.request.Command.add_user_key:type_name -> meridian.request.AddUserKey
 	53, // 25: meridian.request.Command.remove_user_key:type_name -> meridian.v1.RemoveUserKeyRequest
-	54, // 26: meridian.request.Command.set_egress:type_name -> meridian.v1.SetEgressRequest
-	26, // 27: meridian.request.Command.set_secret:type_name -> meridian.request.SetSecret
-	55, // 28: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	5,  // 29: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	3,  // 30: meridian.request.Order.slow:type_name -> meridian.request.Slowness
-	7,  // 31: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	56, // 32: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	57, // 33: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
-	57, // 34: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
-	57, // 35: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
-	58, // 36: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	59, // 37: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 38: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	60, // 39: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	61, // 40: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	62, // 41: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	15, // 42: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	63, // 43: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
-	22, // 44: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
-	64, // 45: meridian.request.Query.egress:type_name -> meridian.v1.ListEgressRequest
-	28, // 46: meridian.request.Query.egress_policy:type_name -> meridian.request.EgressQuery
-	13, // 47: meridian.request.Revocations.user_keys:type_name -> meridian.request.UserKeys
-	30, // 48: meridian.request.UserKeys.keys:type_name -> meridian.request.UserKeys.Key
-	65, // 49: meridian.request.AddUserKey.key:type_name -> meridian.v1.UserKey
-	66, // 50: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
-	67, // 51: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	68, // 52: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	31, // 53: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
-	32, // 54: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
-	4,  // 55: meridian.request.Survey.trials:type_name -> meridian.request.Trial
-	3,  // 56: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
-	19, // 57: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	18, // 58: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	17, // 59: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
-	20, // 60: meridian.request.Moving.staged:type_name -> meridian.request.Staged
-	0,  // 61: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	25, // 62: meridian.request.EgressRules.secrets:type_name -> meridian.request.SealedSecret
-	25, // 63: meridian.request.SetSecret.secret:type_name -> meridian.request.SealedSecret
-	24, // 64: meridian.request.EgressRulesList.tenants:type_name -> meridian.request.EgressRules
-	24, // 65: meridian.request.EgressPolicy.rules:type_name -> meridian.request.EgressRules
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	54, // 26: meridian.request.Command.meter_methods:type_name -> meridian.v1.MeterMethodsRequest
+	55, // 27: meridian.request.Command.set_egress:type_name -> meridian.v1.SetEgressRequest
+	26, // 28: meridian.request.Command.set_secret:type_name -> meridian.request.SetSecret
+	56, // 29: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	5,  // 30: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	3,  // 31: meridian.request.Order.slow:type_name -> meridian.request.Slowness
+	7,  // 32: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	57, // 33: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	58, // 34: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	58, // 35: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	58, // 36: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	59, // 37: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	60, // 38: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 39: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	61, // 40: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	62, // 41: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	63, // 42: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	15, // 43: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	64, // 44: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	22, // 45: meridian.request.Query.owners:type_name -> meridian.request.OwnersQuery
+	65, // 46: meridian.request.Query.egress:type_name -> meridian.v1.ListEgressRequest
+	28, // 47: meridian.request.Query.egress_policy:type_name -> meridian.request.EgressQuery
+	13, // 48: meridian.request.Revocations.user_keys:type_name -> meridian.request.UserKeys
+	30, // 49: meridian.request.UserKeys.keys:type_name -> meridian.request.UserKeys.Key
+	66, // 50: meridian.request.AddUserKey.key:type_name -> meridian.v1.UserKey
+	67, // 51: meridian.request.Survey.backups:type_name -> meridian.v1.BackupStatus
+	68, // 52: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	69, // 53: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	31, // 54: meridian.request.Survey.acked:type_name -> meridian.request.Survey.AckedEntry
+	32, // 55: meridian.request.Survey.owed:type_name -> meridian.request.Survey.OwedEntry
+	4,  // 56: meridian.request.Survey.trials:type_name -> meridian.request.Trial
+	3,  // 57: meridian.request.Survey.slow:type_name -> meridian.request.Slowness
+	19, // 58: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	18, // 59: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	17, // 60: meridian.request.Survey.migrations:type_name -> meridian.request.WaitingMigration
+	20, // 61: meridian.request.Moving.staged:type_name -> meridian.request.Staged
+	0,  // 62: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	25, // 63: meridian.request.EgressRules.secrets:type_name -> meridian.request.SealedSecret
+	25, // 64: meridian.request.SetSecret.secret:type_name -> meridian.request.SealedSecret
+	24, // 65: meridian.request.EgressRulesList.tenants:type_name -> meridian.request.EgressRules
+	24, // 66: meridian.request.EgressPolicy.rules:type_name -> meridian.request.EgressRules
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_request_request_proto_init() }
@@ -3491,6 +3519,7 @@ func file_internal_statemachine_registry_request_request_proto_init() {
 		(*Command_SetAudience)(nil),
 		(*Command_AddUserKey)(nil),
 		(*Command_RemoveUserKey)(nil),
+		(*Command_MeterMethods)(nil),
 		(*Command_SetEgress)(nil),
 		(*Command_SetSecret)(nil),
 		(*Command_ResumeEgress)(nil),
