@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -144,7 +145,8 @@ func (r *Registry) vetNewServices(c *request.Command, services []*apiv1.NewServi
 // place returns a group for each service: the one that it names, or else the emptiest of the largest that isn't down and has room for the module.
 // A smaller group never stands in for those, since nobody would notice that the service has fewer copies than others.
 func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte, partitions bool) ([]uint32, error) {
-	open, room := r.openGroups(r.largestSize(nil)), r.roomFor(c, nil)
+	largest := r.largestSize(nil)
+	open, room := r.openGroups(largest), r.roomFor(c, nil)
 	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
 		open = up
 	}
@@ -158,7 +160,12 @@ func (r *Registry) place(c *request.Command, services []*apiv1.NewService, modul
 		}
 	}
 	room.Avoid, room.Evenly = c.Avoid, partitions
-	return room.Place(named, open, module)
+	places, err := room.Place(named, open, module)
+	if refusal, ok := errors.AsType[*request.Refusal](err); ok && slices.Contains(named, nil) &&
+		slices.ContainsFunc(r.openGroups(0), func(g *record.Group) bool { return r.size(g) < largest }) {
+		err = request.Refuse(refusal.Code, "%v. Groups of fewer than %d replicas get a service only if you name them", err, largest)
+	}
+	return places, err
 }
 
 func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.UpgradeResponse, []uint32, error) {

@@ -29,6 +29,8 @@ func TestNewServicesGoToTheLargestGroupsThatAreToStay(t *testing.T) {
 	deploy("", `address:"b"`, "0 2")
 	deploy("down:1 avoid:1", `address:"c"`, "0 3")
 	deploy("", `address:"d" group:0`, "1 3")
+	h.want("", `set_module_budget{group:1 bytes:2200000}`, "")
+	h.want("", `deploy{module{code:"other"} services{address:"no"}}`, "Groups of fewer than 3 replicas get a service only if you name them")
 	h.want("", `drain{group:1}`, "")
 	deploy("", `address:"e"`, "2 3")
 }
