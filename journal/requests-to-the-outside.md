@@ -62,8 +62,7 @@ An ordinary call costs the host what it did, as far as a busy machine can tell: 
 In three runs after that, the longest took 151 ms, 2.3 s and 3.2 s. Those two are as long as an offer takes that the old leader had not sent: it waits for two reviews. That is what stands in the way.
 A group knows when it has had an election, so it could then ask the gateways which requests they hold.
 
-**A backlog drains in bursts.** Requests that a full gateway has declined back off together, to 8 s, and nothing offers one sooner when there is room again. So a service's backlog goes at one gateway's room for each 8 s: by the default limits, thousands of small requests, but only about 30 of 1 MiB.
-`meridian sim --egress --seed 1049` fails for that at 3d6283b8. It draws a gateway with room for one or two requests. One group's burst shrank from 48 offers to 17 in 160 s, and then the wait for outcomes was over. This is not mended. The end of a request could make its service's declined ones due.
+**A backlog drained in bursts,** until the end of a request made a declined one due: see [S2700](bugs/S2700-declined-requests-drained-slowly.md).
 
 ## Wrong guesses
 

@@ -598,6 +598,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 - [S1593](S1593-one-pause-made-a-copys-timeout-80-seconds.md): one pause of a sender made a copy wait 80 s for it.
 - [S2650](S2650-a-catch-up-waited-a-minute-for-a-dead-sender.md): after one pause, a catch-up waited a minute for a sender that had died.
+- [S2700](S2700-declined-requests-drained-slowly.md): a backlog of requests to the outside drained in bursts, 8 s apart.
 - [S816](S816-typescript-client-hangs-in-a-silent-reply.md): under Node 20, the TypeScript client hung if a gateway fell silent in a reply.
 - [S818](S818-a-stalled-s3-response-stopped-the-schedule.md): one stalled response of S3 stopped the schedule.
 - [S827](S827-drain-never-ends.md): `drain` never ends if the first group is full.

@@ -5,6 +5,7 @@
 package outside
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"time"
@@ -73,6 +74,17 @@ func (h Head) Valid() bool {
 
 // AtMostOnce reports whether the request must not be sent twice.
 func (h Head) AtMostOnce() bool { return h.word(0)&atMostOnce != 0 }
+
+// Server returns the part of the URL between its "//" and its path or query. It is only a hint, since nothing is checked.
+func (h Head) Server() []byte {
+	_, rest, _ := cutText(h[4*headWords:])
+	url, _, _ := cutText(rest)
+	_, server, _ := bytes.Cut(url, []byte("//"))
+	if end := bytes.IndexAny(server, "/?#"); end >= 0 {
+		return server[:end]
+	}
+	return server
+}
 
 // Decode is the inverse of Request.Encode.
 func (h Head) Decode() Request {

@@ -94,8 +94,10 @@ func (h *Host) takeReport(to grid.ServiceID, fields []byte) {
 		h.env.Note("response left with its gateway")
 		return
 	}
-	if report.News.Final() {
-		h.desk().instruct(report.Gateway, &outside.Instruction{Verb: outside.Ack, Subject: report.Subject})
+	if report.News.Final() { // this frees the request's room in its gateway, so it must leave before its successor's offer
+		ack := outside.Instruction{Verb: outside.Ack, Subject: report.Subject}
+		h.value = ack.Append(h.value[:0])
+		h.env.Instruct(report.Gateway, h.value)
 	}
 	m := grid.Message{Kind: grid.KindOutcome, To: to, Epoch: h.rows[to].Epoch, From: grid.Outside, Number: report.Number, Body: fields}
 	h.Deliver(m.Append(make([]byte, 0, mailbox.Charge(fields))))
@@ -143,7 +145,12 @@ func (w *shard) onOutside(s *service, m *grid.Message) int64 {
 		if step.Tell != 0 {
 			w.instruct(report.Gateway, &outside.Instruction{Verb: step.Tell, Subject: report.Subject})
 		} else if step.Ends {
-			return w.endRequest(s, report.Number, step.Status, step.Outcome)
+			next := s.requests.Successor(report.Number)
+			used := w.endRequest(s, report.Number, step.Status, step.Outcome)
+			if next != 0 && !w.verdict.Undone() {
+				w.reviewRequest(s, next)
+			}
+			return used
 		}
 	}
 	return 0
@@ -175,21 +182,24 @@ func (w *shard) review(s *service, m *grid.Message) {
 	numbers, more := table.Due(min(grid.Time(asked.Uint()), s.clock), &w.limits.SweepItems)
 	w.ledger.Charge(table.Len()*budgets.ReviewWork, 0)
 	for i, number := range numbers {
-		if step := table.Review(number, s.clock, w.env.EraSeries(s.id)); step.Tell == outside.Offer {
-			w.env.Note("request offered again")
-			r := table.Find(number)
-			w.ledger.Charge(budgets.RecordWork, (len(r.Head)+len(r.Body))*budgets.WriteByteWork)
-			w.offer(s, number, step.Offer, r)
-		} else if step.Ends {
-			w.env.Note("request given up")
-			w.send(&grid.Message{Kind: grid.KindOutcome, To: s.id, From: grid.Outside, Number: number, Status: step.Status, Body: step.Outcome})
-		}
-		if w.ledger.TasksDone() && i+1 < len(numbers) {
+		if w.reviewRequest(s, number); w.ledger.TasksDone() && i+1 < len(numbers) {
 			more = true
 			break
 		}
 	}
 	if more {
 		s.mail.PutFirst(m.Append(nil))
+	}
+}
+
+func (w *shard) reviewRequest(s *service, number uint64) {
+	if step := s.requests.Review(number, s.clock, w.env.EraSeries(s.id)); step.Tell == outside.Offer {
+		w.env.Note("request offered again")
+		r := s.requests.Find(number)
+		w.ledger.Charge(budgets.RecordWork, (len(r.Head)+len(r.Body))*budgets.WriteByteWork)
+		w.offer(s, number, step.Offer, r)
+	} else if step.Ends {
+		w.env.Note("request given up")
+		w.send(&grid.Message{Kind: grid.KindOutcome, To: s.id, From: grid.Outside, Number: number, Status: step.Status, Body: step.Outcome})
 	}
 }

@@ -21,6 +21,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outside"
@@ -78,6 +80,7 @@ type Table struct {
 	limits   *limits.Egress
 	requests record.Table[requestKey, Request]
 	progress record.Table[progressKey, progress]
+	declined *btree.BTreeG[declinedRequest]
 }
 
 // New returns an empty table.
@@ -98,6 +101,7 @@ func (t *Table) Add(number uint64, r Request, clock grid.Time) grid.Time {
 // Inherit takes a request of a lost incarnation of the service. The next review finds it declined.
 func (t *Table) Inherit(number uint64, r Request) {
 	*t.requests.Edit(requestKey(number)), *t.progress.Edit(progressKey(number)) = r, progress{declined: true, doubted: true}
+	t.declined = nil
 }
 
 // Find returns a request for reading, or nil.
@@ -105,6 +109,7 @@ func (t *Table) Find(number uint64) *Request { return t.requests.Find(requestKey
 
 // Remove is for a request that has had its outcome.
 func (t *Table) Remove(number uint64) {
+	t.index(number, false)
 	t.requests.Remove(requestKey(number))
 	t.progress.Remove(progressKey(number))
 }
@@ -138,6 +143,7 @@ func (t *Table) Save() {
 
 // Restore takes a pair with record.TagRequest or record.TagProgress. An empty sum means that the key is gone.
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
+	t.declined = nil
 	if k, v := wire.Read(key[1:]), wire.Read(value); key[0] == record.TagRequest {
 		t.requests.Restore(requestKey(k.Uint()), Read(value), sum)
 	} else {

@@ -27,7 +27,7 @@ func end(status grid.Status, outcome []byte) Step {
 	return Step{Ends: true, Status: status, Outcome: outcome}
 }
 
-// Review looks at a request that is due. The series is the service's present one.
+// Review looks at a request that is due, or a Successor. The series is the service's present one.
 func (t *Table) Review(number uint64, clock grid.Time, series grid.EraSeries) Step {
 	r, p := t.Find(number), t.progress.Edit(progressKey(number))
 	p.due = clock.Add(t.limits.ReviewEvery.Use())
@@ -43,6 +43,7 @@ func (t *Table) Review(number uint64, clock grid.Time, series grid.EraSeries) St
 		p.doubted = true
 	}
 	p.offers, p.silences, p.declined = p.offers+1, 0, false
+	t.index(number, false)
 	return Step{Tell: outside.Offer, Offer: p.offers}
 }
 
@@ -62,10 +63,12 @@ func (t *Table) Hear(report *outside.Report, clock grid.Time, series grid.EraSer
 			return Step{}
 		}
 		p.claim, p.declined = report.Claim, false
+		t.index(report.Number, false)
 		return Step{Tell: outside.Grant}
 	case outside.Declined:
 		p.due = clock.Add(t.limits.ReviewEvery.Use() << p.declines)
 		p.claim, p.declined, p.declines = 0, true, t.limits.MaxDoublings.Clamp(p.declines+1)
+		t.index(report.Number, true)
 		return Step{}
 	case outside.Answered:
 		return end(grid.Replied, report.Outcome)

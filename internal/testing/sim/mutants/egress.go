@@ -59,6 +59,8 @@ var egressMutants = []mutant{
 }
 
 func init() {
+	slow := mutant{"leave-declined-requests-to-their-reviews", []edit{{"internal/statemachine/host/requests.go", "if next != 0 &&", "if false && next != 0 &&"}}}
+	mutants, scenarios[slow.name] = append(mutants, slow), scenario{simPackage, "TestABacklogOfRequestsGoesAsFastAsItsGatewayHasRoom"}
 	for _, m := range egressMutants {
 		mutants, scenarios[m.name] = append(mutants, m), scenario{simPackage, "TestEgressSeeds"}
 	}
