@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -104,6 +105,7 @@ type Gateway struct {
 	strangers strangers
 	forwarder forwarder
 	listeners *listeners
+	writers   *writers
 
 	readyChecks atomic.Int64
 	lastReady   atomic.Pointer[time.Time]
@@ -124,7 +126,7 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg, strangers: newStrangers(), listeners: newListeners()}
+	g := &Gateway{cfg: cfg, strangers: newStrangers(), listeners: newListeners(), writers: newWriters(runtime.GOMAXPROCS(0))}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Sizes: cfg.Sizes, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,

@@ -178,12 +178,18 @@ func (ls *listeners) sweep(stopping error, stalled func()) {
 }
 
 // write reports whether the subscription can go on.
-func (l *listener) write(text []byte) bool {
+func (l *listener) write(parts ...[]byte) bool {
 	l.writes.Add(1)
-	l.writing.Store(int64(len(text)))
 	defer l.writing.Store(0)
-	_, err := l.w.Write(text)
-	return err == nil && l.control.Flush() == nil
+	for _, part := range parts {
+		l.writing.Add(int64(len(part)))
+	}
+	for _, part := range parts {
+		if _, err := l.w.Write(part); err != nil {
+			return false
+		}
+	}
+	return l.control.Flush() == nil
 }
 
 // await returns the next delivery, or a failure if the subscription has ended. It sends heartbeats meanwhile.

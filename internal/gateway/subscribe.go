@@ -104,13 +104,14 @@ func (g *Gateway) refuseSubscription(w http.ResponseWriter, r *http.Request, e e
 func (g *Gateway) serveSubscription(w http.ResponseWriter, r *http.Request, l *listener, s fanout.Subscription, timeout time.Duration) {
 	l.control.SetReadDeadline(time.Time{})
 	l.control.SetWriteDeadline(time.Time{}) // see listeners.sweep
-	deliveries := make(chan fanout.Delivery, 1)
-	member := g.cfg.Fanout.Join(s, func(d fanout.Delivery) { deliveries <- d })
+	turns := g.writers.add(l)
+	defer g.writers.endTurn(turns)
+	member := g.cfg.Fanout.Join(s, func(d fanout.Delivery) { g.writers.deliver(turns, d) })
 	defer member.Leave()
 
 	var d fanout.Delivery
 	select {
-	case d = <-deliveries:
+	case d = <-turns.deliveries:
 	case <-time.After(timeout):
 		d.Failure = &router.Outcome{Code: outcome.Unavailable}
 	case <-l.ctx.Done():
@@ -126,15 +127,16 @@ func (g *Gateway) serveSubscription(w http.ResponseWriter, r *http.Request, l *l
 	header.Set("Cache-Control", "no-store, no-transform")
 	header.Set("X-Accel-Buffering", "no") // for nginx
 	header["X-Content-Type-Options"] = noSniff
-	if d.Text == nil {
-		d.Text = []byte(events.Heartbeat)
+	if d.Bytes == 0 {
+		d.Text = [][]byte{[]byte(events.Heartbeat)}
 	}
-	d.Text = append([]byte(opening), d.Text...)
+	d.Text = append([][]byte{[]byte(opening)}, d.Text...)
 
-	for d.Failure == nil && l.write(d.Text) {
+	for d.Failure == nil && l.write(d.Text...) {
 		g.metrics.events.Add(float64(d.Events))
+		g.writers.endTurn(turns)
 		member.Next()
-		d = l.await(deliveries)
+		d = l.await(turns.deliveries)
 	}
 	// A client that is told nothing connects again, which is right if the reason can pass.
 	if d.Failure != nil && d.Failure.Code != outcome.Unavailable {

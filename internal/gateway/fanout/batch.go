@@ -48,16 +48,16 @@ func (b *batch) continues(at events.ID) bool {
 	return i < uint64(len(b.marks)-1) && b.marks[i].id == at
 }
 
-// give delivers all that follows a listener's position, or else the gap and all that follows that.
+// give adds to a delivery all that follows its listener's position, or else the gap and all that follows that.
 func (b *batch) give(l *Listener, gap bool) {
 	last := len(b.marks) - 1
-	d := Delivery{Text: b.text, Events: last}
-	if !gap {
+	if gap {
+		l.add(b.text, last)
+	} else {
 		i := int(l.at.Number - b.marks[0].id.Number)
-		d = Delivery{Text: b.text[b.marks[i].offset:], Events: last - i}
+		l.add(b.text[b.marks[i].offset:], last-i)
 	}
 	l.at, l.level = b.marks[last].id, b.level
-	l.deliver(d)
 }
 
 // A recentPool keeps each topic's latest batches for a moment, so that listeners who were still writing need no read of their own.

@@ -74,8 +74,8 @@ type Subscription struct {
 
 // A Delivery is what a listener is to send on.
 type Delivery struct {
-	Text   []byte // server-sent events. Listeners share it, so it must not be changed
-	Events int    // in that
+	Text          [][]byte // server-sent events, in parts. Listeners share those, so they must not be changed. It is valid until Next
+	Bytes, Events int      // in that
 	// Failure, if it is set, ends the subscription: the service is unknown, deleted, or closed to the caller.
 	Failure *router.Outcome
 }
@@ -86,6 +86,7 @@ type Listener struct {
 	topic   *topic // nil once it has left
 	deliver func(Delivery)
 	next    func()
+	due     Delivery // that is being made, or else the last
 
 	at    events.ID // it has been given all up to this
 	atEnd bool      // it has no position yet, and begins at the end
@@ -100,12 +101,17 @@ type Listener struct {
 func (h *Hub) Join(s Subscription, deliver func(Delivery)) *Listener {
 	l := &Listener{hub: h, deliver: deliver, at: s.After, atEnd: s.AtEnd}
 	l.next = func() {
-		if l.topic != nil {
+		clear(l.due.Text)
+		if l.due = (Delivery{Text: l.due.Text[:0]}); l.topic != nil {
 			l.topic.serve(l)
 		}
 	}
 	h.lane.Do(func() { h.topicOf(&s).join(l) })
 	return l
+}
+
+func (l *Listener) add(text []byte, events int) {
+	l.due.Text, l.due.Bytes, l.due.Events = append(l.due.Text, text), l.due.Bytes+len(text), l.due.Events+events
 }
 
 // Next asks for one more delivery, after each that is no failure.

@@ -115,11 +115,14 @@ func (t *topic) dropEmptyStations() {
 func (t *topic) serve(l *Listener) {
 	s := t.byID[l.at]
 	if s == nil { // otherwise nothing that has been read follows it
-		for _, b := range slices.Backward(t.recent) {
-			if b.continues(l.at) {
+		for _, b := range t.recent { // all in one write, or a listener that is behind would never catch up
+			if b.continues(l.at) && !t.hub.limits.ReadBytes.Reached(l.due.Bytes) {
 				b.give(l, false)
-				return
 			}
+		}
+		if l.due.Events > 0 {
+			l.deliver(l.due)
+			return
 		}
 		s = &station{at: l.at}
 		t.byID[l.at], t.stations = s, append(t.stations, s)
@@ -219,12 +222,12 @@ func (t *topic) spread(request events.Request, page *events.Page) {
 	}
 	t.end = page.End
 	for _, l := range t.admitted.empty() {
-		var joined Delivery
 		if l.atEnd {
-			l.at, joined.Text = t.end, events.AppendPosition(nil, t.end)
+			l.at = t.end
+			l.add(events.AppendPosition(nil, t.end), 0)
 		}
 		l.level = l.at == t.end
-		l.deliver(joined)
+		l.deliver(l.due)
 	}
 	if !page.Gap && len(page.Events) == 0 {
 		return
@@ -238,6 +241,7 @@ func (t *topic) spread(request events.Request, page *events.Page) {
 		if gap || b.continues(s.at) {
 			for _, l := range s.empty() {
 				b.give(l, gap)
+				l.deliver(l.due)
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func (l *listener) take(d fanout.Delivery, seen events.ID) {
 		s.fail("%v is told %v: %s", l, d.Failure.Code, d.Failure.Body)
 	}
 	wentBack := a.destroyed[l.address] || s.origin != nil || s.deadGroupRetired() || s.operator.reviving
-	for stream := events.NewReader(bytes.NewReader(d.Text)); ; {
+	for stream := events.NewReader(bytes.NewReader(bytes.Join(d.Text, nil))); ; {
 		block, err := stream.Next()
 		if err != nil {
 			return
