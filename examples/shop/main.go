@@ -12,11 +12,11 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"sync"
+
+	"meridian/examples/local"
 )
 
 func main() {
@@ -66,51 +66,27 @@ func run(ctx context.Context, out io.Writer) (err error) {
 	go server.Serve(listener)
 	defer server.Close()
 
-	dir, err := os.MkdirTemp("", "shop-")
+	g, err := local.Up(ctx, out, "--groups 1 --replicas 3")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	program, cart, stock := filepath.Join(dir, "meridian"), filepath.Join(dir, "cart.wasm"), filepath.Join(dir, "stock.wasm")
-	wasm := []string{"GOOS=wasip1", "GOARCH=wasm"}
+	defer func() { err = errors.Join(err, g.Close()) }()
 	if err := errors.Join(
-		build(ctx, nil, "-o", program, "meridian/cmd/meridian"),
-		build(ctx, wasm, "-o", stock, "-buildmode=c-shared", "meridian/examples/shop/stock"),
-		build(ctx, wasm, "-o", cart, "-buildmode=c-shared", "-ldflags=-X main.payments=http://"+host+"/charges", "meridian/examples/shop/cart"),
+		g.Build(ctx, "stock.wasm", "meridian/examples/shop/stock"),
+		g.Build(ctx, "cart.wasm", "meridian/examples/shop/cart", "-ldflags=-X main.payments=http://"+host+"/charges"),
+		g.Run(ctx, "egress allow "+host),
+		g.Pipe(ctx, "secret set payments --for "+host, key),
 	); err != nil {
 		return err
 	}
-	meridian := func(ctx context.Context, line string) error {
-		fmt.Fprintln(out, "$ meridian", line)
-		cmd := exec.CommandContext(ctx, program, append(strings.Fields(line), "--dir", filepath.Join(dir, "grid"))...)
-		cmd.Dir, cmd.Stdin = dir, strings.NewReader(key) // which only "secret set" reads
-		output, err := cmd.CombinedOutput()
-		fmt.Fprintln(out, strings.TrimSpace(string(output)))
-		return err
-	}
-	defer func() { err = errors.Join(err, meridian(context.Background(), "down")) }()
-	for _, line := range []string{
-		"up --groups 1 --replicas 3 --detach",
+	return g.Run(ctx,
 		"deploy stock.wasm --class stock --partitions 8",
 		"deploy cart.wasm --class cart --partitions 8",
-		"egress allow " + host,
-		"secret set payments --for " + host,
 		"call stock@tea add 3",
 		"call cart@alice add tea",
 		"call cart@alice add tea",
 		"call cart@alice checkout",
 		"call cart@mallory add tea",
 		"call cart@mallory checkout",
-	} {
-		if err := meridian(ctx, line); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func build(ctx context.Context, env []string, args ...string) error {
-	cmd := exec.CommandContext(ctx, "go", append([]string{"build", "-buildvcs=false"}, args...)...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), env...), os.Stderr
-	return cmd.Run()
+	)
 }

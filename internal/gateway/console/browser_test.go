@@ -6,9 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
-	"os"
-	"os/exec"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,6 +19,7 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/sandbox/guestbuild"
+	"meridian/internal/testing/browser"
 )
 
 // waitLimit only keeps a broken test from hanging.
@@ -136,70 +134,13 @@ func trusting(c *x509.Certificate) chromedp.ExecAllocatorOption {
 }
 
 func openBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) page {
-	var browser string
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil && browser == "" {
-			browser = path
-		}
-	}
-	if browser == "" {
-		t.Skip("chromium is not on PATH")
-	}
-	// Chromium leaves files in its temporary folder. The path of a socket there must be short, as t.TempDir's is not.
-	scratch, err := os.MkdirTemp("", "browser")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { os.RemoveAll(scratch) })
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(browser), chromedp.WindowSize(1440, 900), chromedp.DisableGPU, chromedp.Env("TMPDIR="+scratch),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // chromium won't start as root with its sandbox on
-	ctx, closeAllocator := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
-	t.Cleanup(closeAllocator)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	p := page{t, ctx}
-	p.must(chromedp.Do(ctx))
-	return p
+	return page{t, browser.Open(t, more...).Ctx}
 }
 
-func (p page) must(err error) {
-	p.Helper()
-	if err != nil {
-		p.Fatal(err)
-	}
-}
+func (p page) tab() browser.Page { return browser.Page{T: p.T, Ctx: p.ctx} }
 
-func (p page) do(action chromedp.Action[chromedp.Void]) {
-	p.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, waitLimit)
-	defer cancel()
-	p.must(chromedp.Do(ctx, action))
-}
-
-// until waits for a condition in JavaScript.
-func (p page) until(condition string) {
-	p.Helper()
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean(("+condition+"))"))
-		if met {
-			return
-		}
-		if time.Since(began) > waitLimit {
-			text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
-			p.Fatalf("never true: %s (%v)\n%s", condition, err, strings.TrimSpace(text))
-		}
-	}
-}
-
-func (p page) shows(selector, text string) {
-	p.Helper()
-	p.until(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
-}
-
-// click finds and clicks in one step, as the page may be redrawn between two.
-func (p page) click(selector string) {
-	p.Helper()
-	p.until(fmt.Sprintf("((e) => e?.checkVisibility() && !e.disabled && (e.click(), true))(document.querySelector(%q))", selector))
-}
+func (p page) must(err error)                           { p.Helper(); p.tab().Must(err) }
+func (p page) do(action chromedp.Action[chromedp.Void]) { p.Helper(); p.tab().Do(action) }
+func (p page) until(condition string)                   { p.Helper(); p.tab().Until(condition) }
+func (p page) shows(selector, text string)              { p.Helper(); p.tab().Shows(selector, text) }
+func (p page) click(selector string)                    { p.Helper(); p.tab().Click(selector) }
