@@ -117,6 +117,13 @@ On eight groups of machines with 2 cores, two returning followers lost their fir
 its first fetch it waits for its machine and its checkpoint, and reads its history. By the next offer no history reached back. They fetched over 700 MiB, and were level after 38 and 44 s, where their peer took 9.
 Now the control lane holds the offer meanwhile, and the sender keeps its history from the first ask.
 
+## A longer absence
+
+In that run 25 s away, a restart and the age of a checkpoint were already more than the history's 35 s, and a follower fetched 4 GiB in 63 s. A machine's reboot takes longer still.
+So while some replica's log stands still, its peers forget nothing, for up to ten minutes and as many bytes as the state has ([`retention.go`](../internal/replica/catchup/retention.go)).
+A checkpoint that drops a service ends that for a while, because the history may hold that service's bytes (D36). So it would not have helped in that run, which had moves.
+In the simulation a follower that is away for three minutes is sent under 1 MiB of 8, where it was sent all. It was not timed on real processes.
+
 ## The sender is the limit
 
 A busy sender has about a third of a core to spare, and with three of seven away every commit waits for it. 33 MiB cost it 0.38 s, which was 1.1 of the 1.9 s after which a follower was level. These are from single profiles:
@@ -155,7 +162,7 @@ The next had groups of three on four cores of a crowded machine, and are one run
 
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
 - `replica/readahead.go` stays, since it throws no half-fetched copy away. `transfer/catchup.go` stays for a state that is damaged or gone. `replica/catchup.go` stays for the replays that are left: on a low disk, and beside a backup or an export.
-- After more than 35 s away, each service that has changed is sent whole.
+- After more than 35 s away, each service that has changed is sent whole if the state is under 256 MiB or a service has left meanwhile. After ten minutes it always is.
 - A slower follower loses its cache at each catch-up. The second round shows how to keep the clean part of it.
 - A service that arrived meanwhile is sent whole, even to a follower that had a staged copy of it.
 - A patch can lack deletions if its sender has itself been given the service by a delta, and the receiver by a move's copy. A key that has gone since that copy is then in neither history. The total shows it, and the service is sent again whole.

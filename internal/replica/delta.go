@@ -16,13 +16,13 @@ import (
 
 // deltas joins package catchup to the replica. It belongs to the control lane.
 type deltas struct {
-	r        *Replica
-	gauge    catchup.Gauge
-	sender   *catchup.Sender
-	receiver *catchup.Receiver // on the puller's lane
+	r         *Replica
+	gauge     catchup.Gauge
+	retention catchup.Retention
+	sender    *catchup.Sender
+	receiver  *catchup.Receiver // on the puller's lane
 
 	backlog time.Duration // at the last tick, or 0 if that was no reason to catch up
-	saved   []savedAt     // the checkpoints that the store's history may have, oldest first
 
 	commit   uint64 // the group's
 	commitAt time.Duration
@@ -46,14 +46,9 @@ type stuck struct {
 	spurned    bool
 }
 
-type savedAt struct {
-	index uint64
-	at    time.Duration
-}
-
 func newDeltas(r *Replica) *deltas {
 	l := &r.cfg.Limits.CatchUp
-	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}}
+	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}, retention: catchup.Retention{Limits: l}}
 	d.sender = &catchup.Sender{
 		Store: r.store, World: r.world, Lane: chargedLane{r.server.Lane, r, budget.CatchUp}, Limits: l,
 		NeedCheckpoint: r.applier.needCheckpoint, Audits: r.cfg.AuditsDeltas,
@@ -165,17 +160,10 @@ func (d *deltas) mayTakePart() bool {
 
 // forgetHistory is called every second.
 func (d *deltas) forgetHistory() {
-	r, now := d.r, d.r.world.Elapsed()
-	if n := len(d.saved); n == 0 || d.saved[n-1].index < r.state.checkpoint {
-		d.saved = append(d.saved, savedAt{r.state.checkpoint, now})
-	}
-	for len(d.saved) > 1 && r.cfg.Limits.CatchUp.Memory.Reached(now-d.saved[1].at) {
-		d.saved = d.saved[1:]
-	}
-	var upTo uint64
-	if r.cfg.Limits.CatchUp.Memory.Reached(now - d.saved[0].at) {
-		upTo = d.saved[0].index
-	}
+	r := d.r
+	upTo := d.retention.Step(r.world.Elapsed(), catchup.Holdings{
+		Checkpoint: r.state.checkpoint, Commit: r.node.Commit(), Floor: r.node.Floor(), Freed: r.store.LastFreed(), Large: r.disk.storedBytes > r.cfg.HistoryBytes,
+	})
 	if r.cfg.HistoryBytes > 0 { // changes are worth keeping while they are smaller than the state
 		r.store.SetHistoryBytes(max(r.cfg.HistoryBytes, r.disk.storedBytes))
 	}

@@ -13,6 +13,8 @@ type CatchUp struct {
 	// Memory is how long a replica keeps the tables of its checkpoints, and remembers that it had fallen behind.
 	// Those may hold a service that has left, so with the age of a checkpoint it must be under the minute in which that is freed.
 	Memory Duration `default:"35s" draw:"1s.."`
+	// Absence is for how long it keeps them for a peer that is away, if its state is large and no service leaves.
+	Absence Duration `default:"10m" draw:"1s.."`
 	// Pages is how many are asked for at a time, at first.
 	Pages Count `default:"16" draw:"1.."`
 	// SmallState is the size below which a follower that can't run the log drops its state at once, and fetches a whole one.

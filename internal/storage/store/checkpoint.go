@@ -97,7 +97,9 @@ func (c *Checkpoint) Write() error {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
 	s.reviewPostponement()
-	s.compactions.retry(c.frees())
+	if s.compactions.retry(c.frees()); c.frees() {
+		s.history.freed.Store(c.index)
+	}
 	c.written = true
 	return nil
 }

@@ -227,6 +227,9 @@ func TestADeltaDropsReplacesAndSparesSpaces(t *testing.T) {
 	if copies := behind.copies.list(); !slices.Equal(copies, []SpaceID{spared, copied}) || !isDone(t, behind.Store, spared) {
 		t.Fatalf("the copies are %v", copies)
 	}
+	if peer.LastFreed() != 51 || behind.LastFreed() != 51 {
+		t.Fatalf("spaces were last freed at %d, and by the delta at %d", peer.LastFreed(), behind.LastFreed())
+	}
 	must(t, behind.Discard(spared))
 	behind.expectSame(t, peer)
 	// A space that was only empty, and a copy that was dropped, are used again.

@@ -38,7 +38,8 @@ type history struct {
 	mu       sync.Mutex
 	steps    []step
 	maxBytes atomic.Int64
-	readers  atomic.Int32 // the deltas that are open, or about to be
+	freed    atomic.Uint64 // see LastFreed
+	readers  atomic.Int32  // the deltas that are open, or about to be
 }
 
 func (s *Store) stepPath(t step, file int) string {
@@ -100,6 +101,9 @@ func (s *Store) historyBudget() int64 {
 
 // SetHistoryBytes takes the place of [Options.HistoryBytes]. Any lane may call it.
 func (s *Store) SetHistoryBytes(bytes int64) { s.history.maxBytes.Store(bytes) }
+
+// LastFreed returns the index of the last checkpoint that has dropped a space or a part of one, or 0. Any lane may ask.
+func (s *Store) LastFreed() uint64 { return s.history.freed.Load() }
 
 // KeepHistory forgets nothing until release is called, unless the disk has no room for it. Any lane may call both.
 func (s *Store) KeepHistory() (release func()) {

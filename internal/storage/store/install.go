@@ -386,7 +386,9 @@ func (in *Install) Land() error {
 	if err := s.ingestCheckpoint(in.index, func() error { return s.unlistCopies(in.owned) }, in.tables); err != nil {
 		return s.fail(err)
 	}
-	in.landed = true
+	if in.landed = true; len(in.dropped) > 0 {
+		s.history.freed.Store(in.index)
+	}
 	services := slices.DeleteFunc(slices.Clone(in.dropped), s.copies.has)
 	defer s.compactions.retry(len(in.dropped) > 0)
 	return s.fail(errors.Join(s.eraseCopies(in.dropped), s.reclaim(services)))

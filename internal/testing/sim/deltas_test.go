@@ -392,3 +392,15 @@ func TestAnOfferIsKeptForAFollowerThatIsSlowToBegin(t *testing.T) {
 		s.expect(s.reached["event: delta given up"] == 0, "it has lost the offer")
 	})
 }
+
+func TestAFollowerThatWasAwayForMinutesIsSentOnlyWhatHasChangedOfALargeState(t *testing.T) {
+	scenario(t, stuckShape(1, 5), func(s *simulation) {
+		service, g := s.deployOn(0)[0], s.groups[0]
+		s.fill(service, 2*deltaStateBytes)
+		s.leaveBehindTheLog(g, service, 3*time.Minute, s.killOne)
+		sent := s.countDeltas()
+		s.expectEvent("log rebased")
+		s.await(waitLimit, s.unreadyReplicas)
+		s.expectNoneSentItsState(sent, g, deltaStateBytes/4)
+	})
+}
