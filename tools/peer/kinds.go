@@ -23,7 +23,7 @@ import (
 // A kind is one sort of call to Meridian alone, so that the dearest can be found.
 type kind struct {
 	name    string
-	send    sender
+	send    sender // nil for the TypeScript client, which only echoes
 	callers int
 	data    *dataset // that it needs, if any
 	// draw returns a call, and the reply that it must get.
@@ -153,6 +153,9 @@ func (m *meridian) kinds(o options) (kinds []kind) {
 		callers, of := min(o.Callers, 8<<20/size), fmt.Sprintf("echo of %d B, ", size)
 		kinds = append(kinds, kind{of + "Go client", pipelined, callers, nil, echoing("echo", size)},
 			kind{of + "HTTP", plain, callers, nil, echoing("echo", size)}, kind{of + "gRPC", grpc, callers, nil, echoing("echo", size)})
+		if m.hasTypeScript() {
+			kinds = append(kinds, kind{of + "TypeScript", nil, callers, nil, echoing("echo", size)})
+		}
 	}
 	kinds = append(kinds, kind{"timer", pipelined, o.Callers, nil, echoing("remind", 32)})
 	small := &dataset{first: 0, services: 32, keys: 4096, valueBytes: 128, noise: noise}
@@ -179,16 +182,25 @@ func timeKinds(ctx context.Context, o options, m *meridian, s *site) error {
 				return fmt.Errorf("loading for %s: %w", k.name, err)
 			}
 		}
-		f, err := closedLoop{k.callers, lead, o.Duration}.run(ctx, s.cpu, func(i int) (func(context.Context) error, func()) {
-			r := rand.New(rand.NewPCG(o.Seed, uint64(i)+1))
-			return func(ctx context.Context) error { return k.call(ctx, r) }, func() {}
-		})
+		f, err := k.time(ctx, o, m, s)
 		if err != nil {
 			return fmt.Errorf("%s: %w", k.name, err)
 		}
 		fmt.Printf("| %s | %d | %.0f | %.1f | %.0f | %.0f | %.1f | %.1f |\n", k.name, f.Callers, f.PerSecond, f.P50, f.P99, f.CPU, f.Busy, f.GeneratorCPU)
 	}
 	return nil
+}
+
+func (k kind) time(ctx context.Context, o options, m *meridian, s *site) (figures, error) {
+	loop := closedLoop{k.callers, lead, o.Duration}
+	if k.send == nil {
+		_, _, body, _ := k.draw(rand.New(rand.NewPCG(o.Seed, 0)))
+		return m.echoFromNode(ctx, loop, len(body), s.cpu)
+	}
+	return loop.run(ctx, s.cpu, func(i int) (func(context.Context) error, func()) {
+		r := rand.New(rand.NewPCG(o.Seed, uint64(i)+1))
+		return func(ctx context.Context) error { return k.call(ctx, r) }, func() {}
+	})
 }
 
 func (k kind) call(ctx context.Context, r *rand.Rand) error {

@@ -98,8 +98,11 @@ func (l closedLoop) run(ctx context.Context, cpu func() time.Duration, caller fu
 	} else if cut != nil {
 		return figures{}, cut
 	}
+	return l.describe(slices.Concat(waits...), took, system, own)
+}
 
-	all := slices.Concat(waits...)
+// describe takes all the waits of a window, its length, and the CPU time of the system and of the generator in it.
+func (l closedLoop) describe(all []time.Duration, took, system, own time.Duration) (figures, error) {
 	if len(all) == 0 {
 		return figures{}, errors.New("no call was answered in the time measured")
 	}

@@ -41,6 +41,9 @@ func (b build) make(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := b.makeTypeScript(ctx, strings.TrimSpace(root)); err != nil {
+		return err
+	}
 	_, err = output(ctx, "go", "build", "-o", b.binary(), "meridian/cmd/meridian")
 	return err
 }
