@@ -13,7 +13,7 @@ func compileTypeScript(t *testing.T) string {
 	if _, err := exec.LookPath("tsc"); err != nil {
 		t.Skip("tsc is not on PATH")
 	}
-	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs"} {
+	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs", "testdata/sockets.mjs"} {
 		_, err := os.Stat(input) // or go test would not see that a cached result is stale
 		must(t, err)
 	}
@@ -40,6 +40,20 @@ func runModel(t *testing.T, dir, scenario, host string) {
 	node.Dir = dir
 	if output, err := node.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestTheTypeScriptClientOutlastsFaultsOfRealSockets(t *testing.T) {
+	dir := compileTypeScript(t)
+	for _, way := range []string{"default", "fetch"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			node := exec.CommandContext(t.Context(), "node", "sockets.mjs", way)
+			node.Dir = dir
+			if output, err := node.CombinedOutput(); err != nil {
+				t.Errorf("%v: %s", err, output)
+			}
+		})
 	}
 }
 

@@ -94,6 +94,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [packets-of-a-leader](packets-of-a-leader.md): what filled the leaders' machines in the full grid, and how followers relieve them.
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [gateway-cost](gateway-cost.md): the CPU of each protocol, by the size of the body.
+- [the-typescript-client](the-typescript-client.md): why it leaves Node's `fetch` aside.
 - [plain-http](plain-http.md): why plain HTTP misses its target, and a loop of our own that was not kept.
 - [where-a-call-waits](where-a-call-waits.md): the parts of an ordinary call, on one machine and on several, and what shortens them.
 - [kinds-of-call](kinds-of-call.md): what large bodies, gRPC, reads, scans and timers cost on a real grid.

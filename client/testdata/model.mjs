@@ -1,6 +1,7 @@
 // Plays the gateways and one service to the TypeScript client, on a clock of its own. It prints what went wrong, if anything did.
 // As a "browser", or a proxy that retries, it may send any request twice, and show only the second answer.
 const [, , scenario, host] = process.argv, browser = host === "browser", exit = process.exit, print = console.log;
+delete process.getBuiltinModule; // so that the client uses fetch, which the scenarios play
 const { Client } = await import("./meridian.js");
 
 let now = 0, timers = [], seed = 0;

@@ -7,6 +7,8 @@ export interface Options {
   token: string | (() => string | Promise<string>);
   /** How long a call is tried, once the calls before it have ended. The default is 30 s. */
   timeoutMs?: number;
+  /** Sends calls and queries. The default is the global one, but in Node it is node:http or node:https with their global agents, which are far cheaper. */
+  fetch?: typeof fetch;
 }
 
 /**
@@ -370,9 +372,14 @@ export class Client {
     }
   }
 
+  private request(url: string, request: Outgoing, watch: Watch): Promise<Incoming> {
+    const { fetch: chosen } = this.options;
+    return !chosen && nodeModule ? requestInNode(nodeModule, url, request, watch) : (chosen ?? fetch)(url, { ...request, signal: watch.signal });
+  }
+
   private probe(gateway: number): Promise<unknown> {
     const ask = (watch = new Watch(crowdedMs, Infinity)) =>
-      fetch(`${this.gateways[gateway]}/healthz`, { mode: "no-cors", cache: "no-store", signal: watch.signal }).finally(() => {
+      this.request(`${this.gateways[gateway]}/healthz`, { mode: "no-cors", cache: "no-store" }, watch).finally(() => {
         watch.stop();
         this.probes[gateway] = undefined;
       });
@@ -399,7 +406,7 @@ export class Client {
       return await Promise.race([token, patience.late]);
     } catch (error) {
       if (this.token === token) this.token = undefined;
-      const detail = `There is no token: ${patience.signal.aborted ? "its function has not answered in time" : error}`;
+      const detail = `There is no token: ${patience.aborted ? "its function has not answered in time" : error}`;
       return { kind: "refusal", code: "unauthenticated", detail, retryable: false };
     } finally {
       patience.stop();
@@ -418,11 +425,10 @@ export class Client {
     if (bytes > smallBodyBytes) watch.allowForSending(bytes, () => this.openBytes, () => this.probe(gateway));
     let answer: Answer;
     try {
-      const response = await fetch(`${this.gateways[gateway]}/v1/${request.identity ? "call" : "query"}/${request.path}`, {
+      const response = await this.request(`${this.gateways[gateway]}/v1/${request.identity ? "call" : "query"}/${request.path}`, {
         method: "POST",
         body: request.withdrawn ? undefined : request.body,
         redirect: "manual",
-        signal: watch.signal,
         headers: {
           Authorization: `Bearer ${secret}`,
           ...(request.identity && { "Meridian-Call": request.identity }),
@@ -432,7 +438,7 @@ export class Client {
           ...(request.inDoubt && { "Meridian-In-Doubt": "1" }),
           ...(request.withdrawn && { "Meridian-Deadline": request.awaited ? "2" : "1" }),
         },
-      });
+      }, watch);
       answer = await Promise.race([read(response, watch, request.identity === eraQuestion), watch.late]); // Node's fetch can lose its signal once it has returned
       answered.add(gateway);
       unwilling.delete(gateway);
@@ -569,20 +575,33 @@ class Stream {
 
 /** A Watch aborts an attempt after a silence, or at its end. */
 class Watch {
-  private readonly abort = new AbortController();
+  private controller?: AbortController; // made only for fetch, since it is dear
+  private fail!: (error: Error) => void;
   private timer?: ReturnType<typeof setTimeout>;
   private probe?: ReturnType<typeof setTimeout>; // while no answer has begun
-  readonly signal = this.abort.signal;
-  readonly late = new Promise<never>((_, fail) => this.signal.addEventListener("abort", () => fail(new Error("its answer broke off"))));
+  aborted = false;
+  readonly late = new Promise<never>((_, fail) => (this.fail = fail));
 
   constructor(private readonly silenceMs: number, private readonly end: number) {
     this.late.catch(() => {});
     this.extend();
   }
 
+  get signal(): AbortSignal {
+    this.controller ??= new AbortController();
+    if (this.aborted) this.controller.abort();
+    return this.controller.signal;
+  }
+
+  private abort() {
+    this.aborted = true;
+    this.fail(new Error("its answer broke off"));
+    this.controller?.abort();
+  }
+
   extend(moreMs = 0) {
     this.stop();
-    this.timer = setTimeout(() => this.abort.abort(), Math.min(this.silenceMs + moreMs, this.end - performance.now()));
+    this.timer = setTimeout(() => this.abort(), Math.min(this.silenceMs + moreMs, this.end - performance.now()));
   }
 
   /** Fetch doesn't show how far a body has come. So while it may be on its way, its gateway's answers to other requests count as progress. */
@@ -592,7 +611,7 @@ class Watch {
       this.extend(Math.min((openBytes() - bytes) / slowestBytesPerMs, crowdedMs));
       this.probe = probe;
       ask().then(() => {
-        if (!this.probe || this.signal.aborted) return;
+        if (!this.probe || this.aborted) return;
         this.extend();
         this.allowForSending(bytes, openBytes, ask, began);
       }, () => {});
@@ -609,6 +628,37 @@ class Watch {
 function checkToken(token: string): string {
   if (typeof token !== "string" || !/^[!-~]+$/.test(token.trim())) throw new TypeError("That is not a token.");
   return token.trim();
+}
+
+/** These are what the client uses of fetch's request and response. */
+type Outgoing = Omit<RequestInit, "headers"> & { headers?: Record<string, string> };
+
+interface Incoming {
+  ok: boolean;
+  status: number;
+  headers: { get(name: string): string | null; has(name: string): boolean };
+  body: { getReader(): { read(): Promise<IteratorResult<Uint8Array> | ReadableStreamReadResult<Uint8Array>> } } | null;
+  json(): Promise<any>;
+}
+
+// Node's fetch takes over a millisecond of CPU time for a call (journal/the-typescript-client.md). This way to its modules hides them from bundlers.
+const node = (globalThis as any).process, nodeModule: ((name: string) => any) | undefined = node?.versions?.undici && node.getBuiltinModule;
+
+function requestInNode(module: (name: string) => any, url: string, { method, headers, body }: Outgoing, watch: Watch): Promise<Incoming> {
+  return new Promise((resolve, reject) => {
+    const request = module(url.startsWith("https:") ? "https" : "http").request(url, { method, headers }, (answer: any) => {
+      if (!method) answer.resume(); // nobody reads a probe's answer, and its connection must become free
+      resolve({
+        ok: answer.statusCode >= 200 && answer.statusCode < 300,
+        status: answer.statusCode,
+        headers: { get: (name) => answer.headers[name.toLowerCase()] ?? null, has: (name) => name.toLowerCase() in answer.headers },
+        body: { getReader: (parts = answer[Symbol.asyncIterator]()) => ({ read: () => parts.next() }) },
+        json: () => module("stream/consumers").json(answer),
+      });
+    });
+    watch.late.catch((error) => request.destroy(error));
+    request.on("error", reject).end(body);
+  });
 }
 
 function pathOf(names: string[]): string {
@@ -636,7 +686,7 @@ async function pause(attempt: number, { end }: Wait): Promise<boolean> {
   return true;
 }
 
-async function read(response: Response, watch: Watch, isQuestion: boolean): Promise<Answer> {
+async function read(response: Incoming, watch: Watch, isQuestion: boolean): Promise<Answer> {
   const { headers } = response;
   const known = { era: headers.get("Meridian-Era") || undefined, gatewayTime: Date.parse(headers.get("Date") ?? "") };
   if (response.ok && headers.has(isQuestion ? "Meridian-Length" : "Meridian-Epoch")) return { ...known, reply: await readReply(response, watch) };
@@ -645,10 +695,10 @@ async function read(response: Response, watch: Watch, isQuestion: boolean): Prom
   return { ...known, problem, held: headers.has("Meridian-Held") };
 }
 
-async function readReply(response: Response, watch: Watch): Promise<Uint8Array> {
+async function readReply(response: Incoming, watch: Watch): Promise<Uint8Array> {
   const parts: Uint8Array[] = [], reader = response.body?.getReader();
   for (let part; (part = await reader?.read()) && !part.done; ) {
-    watch.signal.throwIfAborted();
+    if (watch.aborted) await watch.late;
     watch.extend();
     parts.push(part.value);
   }

@@ -13,7 +13,7 @@ export async function run(gateway, token, address) {
     throw new TypeError("no connection");
   };
 
-  const options = { gateways: [gateway, `${gateway}/`], token }, client = new Client(options);
+  const options = { gateways: [gateway, `${gateway}/`], token, fetch: globalThis.process && globalThis.fetch }, client = new Client(options);
   got.push((await Promise.all(Array.from({ length: 12 }, () => client.text(address, "add", "1")))).join(" "));
   got.push(await failure(client.text(address, "add", "one")));
   fates = ["pass"];
