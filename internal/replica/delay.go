@@ -8,6 +8,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/cpus"
 	"meridian/internal/replica/handover"
 )
 
@@ -18,6 +19,7 @@ import (
 //	network   its round trip to a majority. Replicas ping each other only while their leader is in trouble.
 //	apply     for how much of the time it has entries to run. All run the same ones, so that tells their speeds: see succession.go.
 //	store     how long its checkpoints take: see storespeed.go.
+//	host      what part of its machine's time a hypervisor takes.
 
 const (
 	// wakeUps is how often a call waits for its leader to be run: as it arrives, is committed, and is confirmed.
@@ -44,6 +46,7 @@ type delays struct {
 	meter     handover.Meter
 	usual     handover.Delay
 	denial    handover.Denial
+	cpus      cpus.Meter
 	use       float64       // of its cores, in the last few ticks
 	cpuTime   time.Duration // at the last tick
 	tickedAt  time.Duration
@@ -92,7 +95,8 @@ func (r *Replica) measureDelay() {
 		disk = max(disk, r.node.FlushTime())
 	}
 	network, _ := d.majorityRoundTrip()
-	sample := handover.Delay{handover.CPU: late, handover.Disk: disk, handover.Network: network}
+	d.cpus.Tick(now, r.log.Last() != r.lastAtTick, func() world.CPUs { return world.ReadCPUs(r.world) })
+	sample := handover.Delay{handover.CPU: late, handover.Disk: disk, handover.Network: network, handover.Host: handover.HostDelay(d.cpus.Stolen)}
 	d.meter.Add(sample, interval, d.window.Use())
 	window := d.window.Get()
 	if d.busySince != 0 {
@@ -152,7 +156,7 @@ func (d *delays) majorityRoundTrip() (time.Duration, bool) {
 
 func (d *delays) report() *control.Delay {
 	mean := d.mean()
-	return &control.Delay{CpuNanos: int64(mean[handover.CPU]), DiskNanos: int64(mean[handover.Disk])}
+	return &control.Delay{CpuNanos: int64(mean[handover.CPU]), DiskNanos: int64(mean[handover.Disk]), HostNanos: int64(mean[handover.Host])}
 }
 
 // offer is what a replica promises as a successor. That is no better than it usually does: on a crowded machine, some
@@ -163,6 +167,7 @@ func (d *delays) offer(tick time.Duration) *control.Delay {
 	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
 	return &control.Delay{
 		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
+		HostNanos: max(now.HostNanos, int64(handover.HostDelay(d.cpus.Stolen)), int64(d.usual[handover.Host])),
 		BusyNanos: int64(d.busyTime()), CheckpointNanos: int64(d.store.checkpointTime(d.world.Elapsed())),
 	}
 }
@@ -170,6 +175,7 @@ func (d *delays) offer(tick time.Duration) *control.Delay {
 func delayOf(d *control.Delay) handover.Delay {
 	return handover.Delay{
 		handover.CPU: time.Duration(d.GetCpuNanos()), handover.Disk: time.Duration(d.GetDiskNanos()), handover.Network: time.Duration(d.GetNetworkNanos()),
+		handover.Host: time.Duration(d.GetHostNanos()),
 	}
 }
 

@@ -220,6 +220,7 @@ func (l *leader) findSlowReplicas() {
 	}
 	for i, status := range f.statuses {
 		own, slow := delayOf(status.GetDelay()), &l.succession.slow[i]
+		own[handover.Host] = 0 // a crowded host makes a poor leader, but seldom a follower that can't keep up
 		if excess, cause := own.Excess(usual); known && l.r.limits.SlowBy.Reached(excess/2) {
 			*slow = slowness{cmp.Or(slow.since, l.r.world.Elapsed()), cause, own[cause]}
 		} else {

@@ -4227,6 +4227,7 @@ type Delay struct {
 	NetworkNanos    int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"`            // 0 unless a majority has lately answered its pings
 	BusyNanos       int64                  `protobuf:"varint,550,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`                   // for how much of the last window it has had entries to run
 	CheckpointNanos int64                  `protobuf:"varint,551,opt,name=checkpoint_nanos,json=checkpointNanos,proto3" json:"checkpoint_nanos,omitempty"` // how long its store takes for a full checkpoint, or 0
+	HostNanos       int64                  `protobuf:"varint,552,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4292,6 +4293,13 @@ func (x *Delay) GetBusyNanos() int64 {
 func (x *Delay) GetCheckpointNanos() int64 {
 	if x != nil {
 		return x.CheckpointNanos
+	}
+	return 0
+}
+
+func (x *Delay) GetHostNanos() int64 {
+	if x != nil {
+		return x.HostNanos
 	}
 	return 0
 }
@@ -8424,7 +8432,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
 	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueezeB\b\n" +
-	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14J\x04\bT\x10U\"\xb4\x01\n" +
+	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14J\x04\bT\x10U\"\xd4\x01\n" +
 	"\x05Delay\x12\x1b\n" +
 	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
 	"\n" +
@@ -8432,7 +8440,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rnetwork_nanos\x18\x03 \x01(\x03R\fnetworkNanos\x12\x1e\n" +
 	"\n" +
 	"busy_nanos\x18\xa6\x04 \x01(\x03R\tbusyNanos\x12*\n" +
-	"\x10checkpoint_nanos\x18\xa7\x04 \x01(\x03R\x0fcheckpointNanos\"\xc2\x01\n" +
+	"\x10checkpoint_nanos\x18\xa7\x04 \x01(\x03R\x0fcheckpointNanos\x12\x1e\n" +
+	"\n" +
+	"host_nanos\x18\xa8\x04 \x01(\x03R\thostNanos\"\xc2\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12/\n" +
 	"\x06answer\x18\x02 \x01(\v2\x17.meridian.control.DelayR\x06answer\x12\x1b\n" +

@@ -14,19 +14,29 @@ const (
 	Network              // for a round trip to a majority
 	Apply                // for the entries ahead to be applied, whatever slows that
 	Store                // for a checkpoint, without which services may write no more
+	Host                 // for the host of its virtual machine to run that
 	causes
 )
 
 func (c Cause) String() string {
-	return [...]string{"CPU time", "its disk", "its network", "entries to be applied", "its store's disk"}[c]
+	return [...]string{"CPU time", "its disk", "its network", "entries to be applied", "its store's disk", "its virtual machine's host"}[c]
+}
+
+// HostDelay returns about how much longer calls wait for a leader whose host steals a part of its time: 30 ms if that is 15%.
+//
+// Such a machine waits for a processor each time that it wakes, which a call makes it do dozens of times, and a call that fans out waits for
+// the slowest of many leaders. Ticks are too rare to show that until half of the time is gone. See journal/the-wait-on-small-machines.md.
+func HostDelay(stolen float64) time.Duration {
+	return time.Duration(stolen * float64(200*time.Millisecond))
 }
 
 // A Delay is how long calls would wait for a replica if it led, by cause.
 type Delay [causes]time.Duration
 
 // ratios say how many times as long a delay must be as another to be much worse. Leading is more work than following,
-// so a smaller difference would move with the lead. That is so most of all in applying, where only a leader makes replies.
-var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 4, Store: 3}
+// so a smaller difference would move with the lead. That is so most of all in applying, where only a leader makes replies,
+// and not at all of the part of its time that a host takes.
+var ratios = [causes]time.Duration{CPU: 3, Disk: 3, Network: 3, Apply: 4, Store: 3, Host: 2}
 
 // Total adds up the causes.
 func (d Delay) Total() (total time.Duration) {

@@ -100,7 +100,7 @@ func (c *Controller) relent(in Inputs, l *limits.Replica) {
 	window := l.DelayWindow.Get()
 	if !c.settled && in.Tenure >= verdictWindows*window {
 		c.settled = true
-		if excess, _ := in.Predecessor.Excess(Delay{CPU: in.Own[CPU], Disk: in.Own[Disk]}); l.SlowBy.Reached(excess) {
+		if excess, _ := in.Predecessor.Excess(Delay{CPU: in.Own[CPU], Disk: in.Own[Disk], Host: in.Own[Host]}); l.SlowBy.Reached(excess) {
 			c.Backoff -= trialSteps
 		} else if !c.lagged {
 			c.Backoff -= trialSteps - keptSteps

@@ -38,6 +38,7 @@ func TestASlowLeaderGivesWayOnceWhateverTheCause(t *testing.T) {
 		within time.Duration
 	}{
 		"throttled":       {throttled, time.Second},
+		"crowded host":    {simworld.Hardware{Steal: 0.3}, 3 * time.Second},
 		"slow log":        {dragged(world.Sync, 400*time.Millisecond), 1500 * time.Millisecond},
 		"slow network":    {simworld.Hardware{Latency: 100 * time.Millisecond}, 1500 * time.Millisecond},
 		"slow handlers":   {dragged(world.Compute, 100*time.Millisecond), 1500 * time.Millisecond},
@@ -86,7 +87,7 @@ func TestABusyLeaderThatIsThrottledGivesWayWithinFourPeriods(t *testing.T) {
 
 func TestALeaderThatIsNoSlowerThanItsFollowersLeadsOn(t *testing.T) {
 	for name, sick := range map[string]simworld.Hardware{
-		"throttled": throttled, "slow logs": dragged(world.Sync, 200*time.Millisecond),
+		"throttled": throttled, "crowded hosts": {Steal: 0.4}, "slow logs": dragged(world.Sync, 200*time.Millisecond),
 		"slow network": {Latency: 50 * time.Millisecond}, "slow handlers": dragged(world.Compute, 100*time.Millisecond),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,6 +113,26 @@ func TestALeaderThatIsDeniedCPUTimeHandsOverOnlyToOneThatIsNot(t *testing.T) {
 		spared := g.members[(first.id.Index+2)%5]
 		spared.hardware.Throttle = 0
 		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica with a whole machine doesn't lead") })
+	})
+}
+
+func TestALeaderOnACrowdedHostStaysUnlessThatLastsAndAFollowersIsFarBetter(t *testing.T) {
+	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
+		first := g.leader()
+		first.hardware.Steal = 0.3
+		s.pass(500 * time.Millisecond)
+		first.hardware.Steal = 0
+		s.pass(5 * time.Second)
+		s.expect(s.handOvers() == 0, "it gave way for half a second's crowding")
+		for _, m := range g.members {
+			m.hardware.Steal = 0.2
+		}
+		first.hardware.Steal = 0.35
+		s.pass(20 * time.Second)
+		s.expect(s.handOvers() == 0, "it gave way to a follower that is only a little better")
+		spared := g.members[(first.id.Index+3)%5]
+		spared.hardware.Steal = 0
+		s.await(waitLimit, func() string { return unless(g.leader() == spared, "the replica on a quiet host doesn't lead") })
 	})
 }
 
