@@ -73,6 +73,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 ### The path of a call
 
 - [who-executes](who-executes.md): all seven replicas, against five and two that take state deltas.
+- [the-wait-on-small-machines](the-wait-on-small-machines.md): leaders on crowded hosts, and gaps that follow the idle time.
 - [pacing-entries](pacing-entries.md): a gap that follows cost and load, and not distance.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.

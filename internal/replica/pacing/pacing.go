@@ -11,10 +11,14 @@
 //     the round, and a call would wait twice: for its entry, and then for its frame.
 //   - The round trip, divided among MaxTravelling entries.
 //
+// The first two feed on themselves, since a longer entry takes longer to run and to commit. A call waits for about six gaps, so CPU time that
+// nobody wants is better spent on more entries. While there is some, those two are cut, to as little as a third, but not below the time of a flush.
+//
 // An entry that is late lets the next be early. A leader that has been held up makes one as soon as it runs again, and what
 // has come meanwhile is then still in its sockets.
 //
-// A lone caller has nothing to gain from a gap, and a freeze's messages can't afford one. journal/pacing-entries.md has the figures.
+// A lone caller has nothing to gain from a gap, and a freeze's messages can't afford one. journal/pacing-entries.md and
+// journal/the-wait-on-small-machines.md have the figures.
 package pacing
 
 import (
@@ -31,6 +35,8 @@ type Pacer struct {
 	cost      time.Duration // the median of a commit's time beyond that
 	busyShare float64
 	pause     time.Duration // between rounds of frames
+	cut       float64       // the part of the gap that spare CPU time does without
+	flush     time.Duration
 
 	proposedAt time.Duration
 	lateBy     time.Duration // that entry
@@ -50,7 +56,16 @@ func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64, pause time.D
 	p.busyShare += (min(busyShare, 1) - p.busyShare) / busyTicks
 }
 
+// Spare takes, at each tick, the part of the CPUs' time that is idle and may be spent on entries, and the time of a flush.
+func (p *Pacer) Spare(idle float64, flush time.Duration) {
+	cut := mostCut * min(max((idle-leastIdle)/(ampleIdle-leastIdle), 0), 1)
+	p.cut, p.flush = min(cut, p.cut+(cut-p.cut)/busyTicks), flush
+}
+
 const (
+	// The gap is whole while no more than leastIdle of the time is idle. From ampleIdle on it does without mostCut of itself.
+	leastIdle, ampleIdle = 0.2, 0.4
+	mostCut              = 2.0 / 3
 	// busyTicks is over about how many ticks the busy share is averaged.
 	busyTicks = 4
 	// medianSteps is by what part of itself the cost moves toward each sample. So a hiccup counts no more than any slow commit.
@@ -92,10 +107,10 @@ func (p *Pacer) Committed(now time.Duration, index uint64) {
 }
 
 // Span returns how long the handlers of an entry with this gap may take. What they leave is a backlog, whose entries get no gap, and
-// so cost more just when CPU time is short. So they also have twice the gap of an entry that isn't hurried, or less of that
+// so cost more just when CPU time is short. So they also have twice the whole gap of an entry that isn't hurried, or less of that
 // the longer their mean step is. Long steps gain little from long entries, and each step of a move that would relieve them waits for several.
-func (p *Pacer) Span(now, gap, step time.Duration) time.Duration {
-	return max(p.cost, gap+2*p.Gap(now, false, true)*cheapStep/max(step, cheapStep))
+func (p *Pacer) Span(gap, step time.Duration) time.Duration {
+	return max(p.cost, gap+2*p.gapWithout(0)*cheapStep/max(step, cheapStep))
 }
 
 // Waited returns for how long some entry has been waiting for its commit, or 0.
@@ -117,7 +132,12 @@ func (p *Pacer) Gap(now time.Duration, hurried, committing bool) time.Duration {
 	case hurried:
 		return p.leastGap()
 	}
-	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.cost, p.pause, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.gapWithout(p.cut)
+}
+
+func (p *Pacer) gapWithout(cut float64) time.Duration {
+	saving := p.limits.MaxGap.Clamp(max(p.cost, time.Duration(p.busyShare*p.busyShare*float64(p.limits.BusyGap.Use()))))
+	return p.limits.MaxGap.Clamp(max(p.leastGap(), p.pause, min(p.cost, p.flush), saving-time.Duration(cut*float64(saving))))
 }
 
 func (p *Pacer) leastGap() time.Duration {

@@ -47,6 +47,25 @@ func TestTheGapFollowsCostAndNotDistance(t *testing.T) {
 	}
 }
 
+func TestIdleTimeCutsTheGapButNotBelowAFlushNorTheHandlersSpan(t *testing.T) {
+	p, now := after(0, 0, 9*ms)
+	span := p.Span(0, time.Microsecond)
+	for _, c := range []struct {
+		idle       float64
+		ticks      int
+		flush, gap time.Duration
+	}{
+		{0.9, 40, ms, 3 * ms}, {0.9, 1, 5 * ms, 5 * ms}, {0.9, 1, time.Second, 9 * ms}, {0.3, 1, ms, 6 * ms}, {0.2, 1, ms, 9 * ms}, {0.9, 1, ms, 15 * ms / 2},
+	} {
+		for range c.ticks {
+			p.Spare(c.idle, c.flush)
+		}
+		if gap := p.Gap(now, false, true); (gap-c.gap).Abs() > ms/10 || p.Span(0, time.Microsecond) != span {
+			t.Errorf("%+v: the gap is %v, and the span %v", c, gap, p.Span(0, time.Microsecond))
+		}
+	}
+}
+
 func TestEntriesComeNoMoreOftenThanRoundsOfFrames(t *testing.T) {
 	p, now := after(0, 0, ms)
 	if p.Observe(0, 0, 8*ms); p.Gap(now, false, true) != 9*ms || p.Gap(now, true, false) != 0 {
@@ -75,8 +94,8 @@ func TestALateEntryLetsTheNextBeEarlyOnce(t *testing.T) {
 }
 
 func TestOnlyABacklogOfShortStepsGetsLongEntries(t *testing.T) {
-	p, now := after(0, 1, ms)
-	if short, long := p.Span(now, 0, 7*time.Microsecond), p.Span(now, 0, 80*time.Microsecond); short < 35*ms || long > 8*ms {
+	p, _ := after(0, 1, ms)
+	if short, long := p.Span(0, 7*time.Microsecond), p.Span(0, 80*time.Microsecond); short < 35*ms || long > 8*ms {
 		t.Errorf("short steps may take %v of an entry, and long ones %v", short, long)
 	}
 }

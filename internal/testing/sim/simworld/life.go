@@ -31,8 +31,8 @@ type Hardware struct {
 	Floor [world.Background + 1]time.Duration
 	// Throttle, unless it is 0, is a period of which the process runs only for the first tenth.
 	Throttle time.Duration
-	// Steal is the part of its time that the machine says a hypervisor has taken. It slows nothing.
-	Steal float64
+	// Steal and Idle are the parts of its time that the machine says a hypervisor has taken, and nobody has wanted. They change no speed.
+	Steal, Idle float64
 	// Latency is added to each frame that it sends.
 	Latency time.Duration
 	// Pace, unless it is 0, is how many times its fuel's price a handler takes. Elapsed then shows the time that a function has spent.
@@ -60,17 +60,17 @@ type Life struct {
 	Formats      int
 	MeetStranger func(grid.NodeID)
 
-	u                *Universe
-	id               grid.NodeID
-	hardware         *Hardware
-	born             time.Duration
-	node             world.Node
-	inbox            world.Lane
-	lanes            []*lane
-	computed         time.Duration
-	stolen, stolenAt time.Duration
-	paused           bool
-	ended            bool
+	u        *Universe
+	id       grid.NodeID
+	hardware *Hardware
+	born     time.Duration
+	node     world.Node
+	inbox    world.Lane
+	lanes    []*lane
+	computed time.Duration
+	cpus     world.CPUs
+	paused   bool
+	ended    bool
 }
 
 // NewLife starts a life. It receives nothing until Listen.
@@ -128,10 +128,13 @@ func (l *Life) Elapsed() time.Duration {
 // CPUTime is for world.CPUTime. It counts the Compute lanes, and whatever is spent.
 func (l *Life) CPUTime() time.Duration { return l.computed }
 
-// ReadCPUs is for world.ReadCPUs. The machine has one core, which is never idle.
+// ReadCPUs is for world.ReadCPUs. The machine has one core.
 func (l *Life) ReadCPUs() world.CPUs {
-	l.stolen, l.stolenAt = l.stolen+time.Duration(l.hardware.Steal*float64(l.u.now-l.stolenAt)), l.u.now
-	return world.CPUs{Used: l.u.now - l.stolen, Stolen: l.stolen}
+	c := &l.cpus
+	passed := float64(l.u.now - c.Used - c.Idle - c.Stolen)
+	c.Idle, c.Stolen = c.Idle+time.Duration(l.hardware.Idle*passed), c.Stolen+time.Duration(l.hardware.Steal*passed)
+	c.Used = l.u.now - c.Idle - c.Stolen
+	return *c
 }
 
 // Random implements world.World.
