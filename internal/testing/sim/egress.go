@@ -117,25 +117,14 @@ func (s *simulation) startSender(g *gateway, repeats bool) {
 }
 
 func (s *simulation) deployErrands() {
-	w, module := s.web, &apiv1.Module{Code: testservice.ErrandModule}
-	plain := &apiv1.DeployRequest{Module: module, Key: s.operator.key()}
-	for i := range s.setup.groups {
-		w.addresses = append(w.addresses, fmt.Sprint("errand-", i))
-		plain.Services = append(plain.Services, &apiv1.NewService{Address: w.addresses[i], Group: new(uint32(i))})
-	}
-	w.addresses = append(w.addresses, errandClass+"@a", errandClass+"@b", errandClass+"@c")
-	class := &apiv1.DeployRequest{Module: module, Key: s.operator.key(), Class: &apiv1.NewClass{Partition: &apiv1.NewService{Address: errandClass}, Partitions: 2}}
-	s.command(&request.Command{Kind: &request.Command_Deploy{Deploy: plain}}, nil, s.must("the errands' services"))
-	s.command(&request.Command{ClassSecret: fmt.Appendf(nil, "%016x", s.Rand.Uint64()), Kind: &request.Command_Deploy{Deploy: class}}, nil, s.must("their class"))
+	s.web.addresses = s.deployEverywhere("errand", errandClass, testservice.ErrandModule)
 	allow := &apiv1.SetEgressRequest{Allow: []string{trustedHost, otherHost}}
 	s.command(&request.Command{Kind: &request.Command_SetEgress{SetEgress: allow}}, nil, s.must("their hosts"))
 	s.setSecret()
-	for _, row := range s.listServices(&apiv1.ListServicesRequest{Search: "errand"}) {
-		w.services = append(w.services, &service{address: row.Address, born: grid.GroupID(row.Group), doomed: true, revivals: 1})
-	}
+	s.web.services = s.findDeployed("errand")
 }
 
-// errandServices returns the plain ones and the partitions, or else the criers, for the check of moves. Each may be revived once.
+// errandServices returns the plain ones and the partitions, or else the criers.
 func (s *simulation) errandServices() []*service {
 	if s.audience != nil {
 		return s.audience.services

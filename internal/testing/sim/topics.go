@@ -126,12 +126,13 @@ func (s *simulation) startHub(g *gateway) {
 
 func (s *simulation) deployCriers() {
 	a := s.audience
-	a.addresses, a.services = s.deployEverywhere("crier", crierClass, testservice.CrierModule)
+	a.addresses = s.deployEverywhere("crier", crierClass, testservice.CrierModule)
+	s.await(waitLimit, s.operator.pending)
+	a.services = s.findDeployed("crier")
 }
 
-// deployEverywhere puts a module on each group, and in a class of two partitions. It returns addresses to call, and for the check of moves
-// the plain services and the partitions, each of which may be revived once.
-func (s *simulation) deployEverywhere(name, class string, code []byte) (addresses []string, services []*service) {
+// deployEverywhere puts a module on each group, and in a class of two partitions. It returns addresses to call.
+func (s *simulation) deployEverywhere(name, class string, code []byte) (addresses []string) {
 	module := &apiv1.Module{Code: code}
 	plain := &apiv1.DeployRequest{Module: module, Key: s.operator.key()}
 	for i := range s.setup.groups {
@@ -141,11 +142,15 @@ func (s *simulation) deployEverywhere(name, class string, code []byte) (addresse
 	partitions := &apiv1.DeployRequest{Module: module, Key: s.operator.key(), Class: &apiv1.NewClass{Partition: &apiv1.NewService{Address: class}, Partitions: 2}}
 	s.command(&request.Command{Kind: &request.Command_Deploy{Deploy: plain}}, nil, s.must("the plain services"))
 	s.command(&request.Command{ClassSecret: fmt.Appendf(nil, "%016x", s.Rand.Uint64()), Kind: &request.Command_Deploy{Deploy: partitions}}, nil, s.must("their class"))
-	s.await(waitLimit, s.operator.pending)
+	return append(addresses, class+"@a", class+"@b", class+"@c")
+}
+
+// findDeployed returns those plain services and partitions, for the check of moves. Each may be revived once.
+func (s *simulation) findDeployed(name string) (services []*service) {
 	for _, row := range s.listServices(&apiv1.ListServicesRequest{Search: name}) {
 		services = append(services, &service{address: row.Address, born: grid.GroupID(row.Group), doomed: true, revivals: 1})
 	}
-	return append(addresses, class+"@a", class+"@b", class+"@c"), services
+	return services
 }
 
 func (s *simulation) anyTopic() topicID {
