@@ -249,7 +249,7 @@ func (g *testGrid) open(index uint16, cfg Config) *testGateway {
 	}
 	w := process.New(testNetwork{g, index}, new(process.Clock))
 	cfg.Key, cfg.Router = g.key, router.New(router.Config{Gateway: index, Gateways: router.FixedGateways(g.peers), Groups: 2, Sizes: grid.AllOf(1)}, w)
-	cfg.Fanout = fanout.New(cfg.Router, w, nil)
+	cfg.Fanout = fanout.New(endlessTopics{}, w, nil)
 	g.change(func() { g.routers[index] = cfg.Router })
 	for _, group := range []grid.GroupID{0, 1, grid.Registry} {
 		cfg.Router.Receive(grid.NodeID{Group: group}, grid.Leadership{Term: 1, Known: true}.Frame())

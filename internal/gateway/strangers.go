@@ -4,9 +4,11 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,9 @@ const (
 	// maxStrangeConnections bounds the busy connections of HTTP/2 that no token pays for, and maxBusyConnections those
 	// of one token. The server answers malformed requests by itself, so those can only be counted by their connections.
 	maxStrangeConnections, maxBusyConnections = 128, 256
+
+	// maxOtherGoroutines take about 3 GiB, and allow for the open calls of five tenants: see swamped.
+	maxOtherGoroutines, goroutinesPerListener = 160_000, 3
 
 	// A connection on which no request is let in may be in the middle of its headers, which take twenty times their size.
 	// So it weighs byteWeight for each byte that has ever been read from it, within these bounds.
@@ -143,6 +148,8 @@ type visitor struct {
 	debt   atomic.Int64           // bytes read since the first, less those of the requests that were let in: see maxCredit
 	repaid chan struct{}          // has room for one
 
+	listening atomic.Int64 // its subscriptions over HTTP/2
+
 	mu          sync.Mutex
 	bearer      *bearer // of the latest valid token that it has shown
 	payer       *bearer // among whose busy connections it counts
@@ -150,7 +157,6 @@ type visitor struct {
 	idled       bool    // one of HTTP/2 is idle before its first request
 	busy, gone  bool
 	admitted    int // its open requests that have been let in
-	listening   int // the subscriptions among those
 
 	waiting, strange seat
 }
@@ -169,6 +175,9 @@ func (v *visitor) Read(p []byte) (int, error) {
 		v.awaitCredit(debtor)
 	}
 	n, err := v.Conn.Read(p)
+	if v.listening.Load() > 0 && v.strangers.swamped() {
+		return 0, errSwamped
+	}
 	if debtor != nil {
 		v.debt.Add(int64(n))
 	}
@@ -284,7 +293,7 @@ func (v *visitor) change(f func()) (unpaid bool) {
 		v.waiting.take(home, min(max(int(v.weight.Load()), leastWeight), mostWeight), maxNewcomers*leastWeight)
 	}
 
-	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed) && v.listening == 0
+	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed) && v.listening.Load() == 0
 	switch {
 	case !busy && v.payer != nil:
 		v.payer.addBusy(-1)
@@ -318,11 +327,25 @@ func (v *visitor) admit() (leave func()) {
 	return func() { v.change(func() { v.admitted-- }) }
 }
 
-// listen notes a subscription. Each browser has a connection of its own, so while that lasts it counts among the listeners, and not as busy.
-func (v *visitor) listen() (leave func()) {
-	v.change(func() { v.listening++ })
-	return func() { v.change(func() { v.listening-- }) }
+// listen notes a subscription. Each browser has a connection of HTTP/2 to itself, so while that lasts it counts among the
+// listeners, and not as busy. Then only strangers.swamped bounds its malformed requests.
+func (v *visitor) listen(multiplexed bool) (leave func()) {
+	count := func(change int64) {
+		if v.strangers.listening.Add(change); multiplexed {
+			v.change(func() { v.listening.Add(change) })
+		}
+	}
+	count(+1)
+	return func() { count(-1) }
 }
+
+// swamped reports whether there are far more goroutines than listeners explain. Nothing else shows the requests that the server answers by
+// itself, or whose they are. So then no connection of HTTP/2 may begin to listen, and one that listens is closed if it sends anything.
+func (s *strangers) swamped() bool {
+	return int64(runtime.NumGoroutine()) > maxOtherGoroutines-s.lowered.Load()+goroutinesPerListener*s.listening.Load()
+}
+
+var errSwamped = errors.New("the gateway has too many requests open")
 
 // reserve keeps a place in a token's lobby for a connection of HTTP/1, or else has the response say that it is the last.
 // A connection that is closed without a word takes with it the call that its client was just sending.
@@ -350,6 +373,9 @@ type strangers struct {
 	newcomers, connections, requests lobby
 	turn                             chan struct{}   // has room for one: see helping
 	files                            *connlimit.Pool // of all connections, with a token or without
+
+	listening atomic.Int64 // subscriptions
+	lowered   atomic.Int64 // by so much a test lowers maxOtherGoroutines
 }
 
 func newStrangers() strangers {

@@ -42,7 +42,9 @@ func (g *Gateway) guardSubscriptions() http.Handler {
 		defer stop()
 		s, timeout, d := parseSubscription(w, r, b)
 		var l *listener
-		if d == nil {
+		if d == nil && r.ProtoMajor > 1 && g.strangers.swamped() {
+			d = &denial{outcome.Unavailable, errSwamped.Error()}
+		} else if d == nil {
 			l, d = g.listeners.add(ctx, w, b)
 		}
 		if d != nil {
@@ -52,7 +54,7 @@ func (g *Gateway) guardSubscriptions() http.Handler {
 		}
 		b.leave(plainWeight)
 		defer g.listeners.remove(l)
-		defer visitorOf(r).listen()()
+		defer visitorOf(r).listen(r.ProtoMajor > 1)()
 		defer context.AfterFunc(g.ctx, func() { l.end(context.Canceled) })()
 		g.serveSubscription(w, r, l, s, timeout)
 	})

@@ -21,8 +21,10 @@ import (
 	"time"
 
 	"meridian/client"
+	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/protocol/events"
 	"meridian/internal/testing/rustbuild"
+	"meridian/internal/testing/slow"
 )
 
 func newCrierUser(t *testing.T, shape string) user {
@@ -305,6 +307,17 @@ func TestListenersMissNothingThroughMovesElectionsAndRestarts(t *testing.T) {
 		u.fault("kill", gateway)
 		goOn()
 		u.fault("restart", gateway)
+	}
+	goOn()
+}
+
+func TestListenersMissNothingThroughARolloutAcrossFormats(t *testing.T) {
+	slow.Only(t)
+	next, u := gridtest.Successor(t), newCrierUser(t, "--groups 1 --replicas 3")
+	goOn := u.keepCrying(4)
+	goOn()
+	if said, err := exec.CommandContext(u.Context(), next, "rollout", "--dir", u.gridDir()).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
 	}
 	goOn()
 }
