@@ -7,7 +7,7 @@ export interface Options {
   token: string | (() => string | Promise<string>);
   /** How long a call is tried, once the calls before it have ended. The default is 30 s. */
   timeoutMs?: number;
-  /** Sends calls and queries. The default is the global one, but in Node it is node:http or node:https with their global agents, which are far cheaper. */
+  /** Sends all requests. The default is the global one, but in Node it is node:http or node:https with their global agents, which are far cheaper. */
   fetch?: typeof fetch;
 }
 
@@ -178,7 +178,8 @@ export class Client {
       let problem: Problem;
       try {
         const headers = { Authorization: `Bearer ${secret}`, "Meridian-Timeout": `${joinMs}` };
-        const refusal = await stream.open(`${this.gateways[gateway]}/v1/subscribe/${path}?after=${encodeURIComponent(after)}`, headers);
+        const url = `${this.gateways[gateway]}/v1/subscribe/${path}?after=${encodeURIComponent(after)}`;
+        const refusal = await stream.open(await this.request(url, { method: "GET", headers, redirect: "manual", cache: "no-store" }, stream.watch));
         if (!refusal) return stream;
         problem = refusal;
       } catch (error) {
@@ -523,31 +524,30 @@ export class Subscription implements AsyncIterableIterator<Published> {
 /** A Stream is one response of server-sent events. */
 class Stream {
   position?: string; // that it has named at its beginning
-  private readonly abort = new AbortController();
+  readonly watch = new Watch(joinMs + answerMs, Infinity);
+  readonly close = () => this.watch.abort();
   private readonly decoder = new TextDecoder();
-  private reader?: ReadableStreamDefaultReader<Uint8Array>;
+  private reader?: BodyReader;
   private unread = "";
 
-  constructor(private readonly closed: AbortSignal) {
+  constructor(closed: AbortSignal) {
     closed.addEventListener("abort", this.close);
+    this.watch.late.catch(() => {
+      closed.removeEventListener("abort", this.close);
+      this.watch.stop();
+      this.reader?.cancel?.().catch(() => {}); // Node's fetch can lose its signal once it has returned
+    });
     if (closed.aborted) this.close();
   }
 
-  readonly close = () => {
-    this.closed.removeEventListener("abort", this.close);
-    this.reader?.cancel().catch(() => {}); // Node's fetch can lose its signal once it has returned
-    this.abort.abort();
-  };
-
   /** Returns a gateway's refusal, if there is one. */
-  async open(url: string, headers: HeadersInit): Promise<Problem | undefined> {
-    const response = await this.within(joinMs + answerMs, fetch(url, { headers, redirect: "manual", cache: "no-store", signal: this.abort.signal }));
+  async open(response: Incoming): Promise<Problem | undefined> {
     if (response.ok && response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
       this.reader = response.body!.getReader();
       this.position = (await this.read()).id;
       return;
     }
-    const problem = await this.within(answerMs, response.json());
+    const problem = await Promise.race([response.json(), this.watch.late]);
     if (!["reject", "refusal"].includes(problem?.kind)) throw new Error(`status ${response.status}, from something other than a gateway`);
     return problem;
   }
@@ -556,7 +556,8 @@ class Stream {
   async read(): Promise<{ id?: string; event?: string; data?: string }> {
     let end: number;
     while ((end = this.unread.indexOf("\n\n")) < 0) {
-      const part = await this.within(streamSilenceMs, this.reader!.read());
+      this.watch.extend(streamSilenceMs - joinMs - answerMs);
+      const part = await this.reader!.read().finally(() => this.watch.stop());
       if (part.done) throw new Error("its stream has ended");
       this.unread += this.decoder.decode(part.value, { stream: true });
     }
@@ -565,11 +566,6 @@ class Stream {
     const values = (name: string) => lines.filter((line) => line.startsWith(`${name}: `)).map((line) => line.slice(name.length + 2));
     const data = values("data");
     return { id: values("id")[0], event: values("event")[0], data: data.length > 0 ? data.join("\n") : undefined };
-  }
-
-  private within<T>(ms: number, work: Promise<T>): Promise<T> {
-    const timer = setTimeout(this.close, ms);
-    return work.finally(() => clearTimeout(timer));
   }
 }
 
@@ -593,7 +589,7 @@ class Watch {
     return this.controller.signal;
   }
 
-  private abort() {
+  abort() {
     this.aborted = true;
     this.fail(new Error("its answer broke off"));
     this.controller?.abort();
@@ -637,8 +633,13 @@ interface Incoming {
   ok: boolean;
   status: number;
   headers: { get(name: string): string | null; has(name: string): boolean };
-  body: { getReader(): { read(): Promise<IteratorResult<Uint8Array> | ReadableStreamReadResult<Uint8Array>> } } | null;
+  body: { getReader(): BodyReader } | null;
   json(): Promise<any>;
+}
+
+interface BodyReader {
+  read(): Promise<IteratorResult<Uint8Array> | ReadableStreamReadResult<Uint8Array>>;
+  cancel?(): Promise<void>;
 }
 
 // Node's fetch takes over a millisecond of CPU time for a call (journal/the-typescript-client.md). This way to its modules hides them from bundlers.

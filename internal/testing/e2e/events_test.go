@@ -397,7 +397,8 @@ func TestTheClientsResumeAStreamThatBreaksOff(t *testing.T) {
 	for s, i := u.follow(c, "one", client.FromNow), 0; i < 6; i++ {
 		u.hears(s, u.run("call one count"))
 	}
-	run := `tsc -p ../../../client/typescript --outDir "$0" && cp ../../../client/typescript/package.json testdata/crier/listen.mjs "$0" && node "$0/listen.mjs" "$@"`
+	run := `tsc -p ../../../client/typescript --outDir "$0" && cp ../../../client/typescript/package.json testdata/crier/listen.mjs "$0" &&
+		node "$0/listen.mjs" fetch "$@" && node "$0/listen.mjs" default "$@"`
 	if output, err := exec.CommandContext(t.Context(), "sh", "-c", run, t.TempDir(), m.Token, m.Gateways[0], wrong.URL, breaking).CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
 	}
