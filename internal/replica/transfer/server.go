@@ -70,6 +70,9 @@ type Server struct {
 func (s *Server) Stock(shelf Shelf) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(shelf.Offers) == 0 && len(s.shelf.Offers) > 0 {
+		s.Store.ExpectUnwritten(0)
+	}
 	s.shelf = shelf
 }
 
@@ -261,6 +264,9 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer, u *store.Unwritten) 
 		return page{verdict: unknown}
 	}
 	p.unwrittenBytes = s.unwrittenBytes(f.move)
+	if usual := s.Limits.UnwrittenBytes.Get(); offer.InRounds && offer.Mirrored == 0 && p.unwrittenBytes > usual/8 {
+		s.Store.ExpectUnwritten(2 * usual)
+	}
 	return p
 }
 

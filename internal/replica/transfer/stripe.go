@@ -42,7 +42,7 @@ func (p *Puller) openStripe(l *pull) {
 	}
 	s := &nextStripe{next: last.end}
 	switch shares := p.shares(l); {
-	case shares && !p.Limits.StripesAhead.Reached(len(l.ahead)):
+	case shares && (len(l.ahead) == 0 || !p.Limits.StripesAhead.Reached(p.stripesAhead())):
 		s.sender = p.nextSender(l)
 		s.slot, s.warm = l.stripes%slots, p.linkHasRoom(l, &s.window)
 	case !shares && len(l.ahead) == 0:
@@ -54,6 +54,14 @@ func (p *Puller) openStripe(l *pull) {
 		return
 	}
 	l.ahead = append(l.ahead, s)
+}
+
+// stripesAhead counts those of all copies. Each may have one, and they share the memory for more.
+func (p *Puller) stripesAhead() (n int) {
+	for _, l := range p.pulls {
+		n += len(l.ahead)
+	}
+	return n
 }
 
 // windows returns the present one, and those of the stripes ahead.

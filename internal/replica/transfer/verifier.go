@@ -50,6 +50,7 @@ func (v *Verifier) Remember(space store.SpaceID, at store.Progress) {
 	if err != nil {
 		return
 	}
+	_ = snapshot.OpenTables(at.Sum) // the store keeps its failure
 	f := &fetched{snapshot, at.Sum}
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -120,6 +120,7 @@ type Store struct {
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
+	touched      atomic.Pointer[[]byte]        // see ExpectUnwritten
 	sideBySide   func(a, b func())             // or nil
 	overlap      func(n int, wait func(i int)) // or nil
 	giveTurn     func()                        // or nil

@@ -26,7 +26,7 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 	}
 	c, u := s.partOf(sp).cache, &Unwritten{Base: base, Index: index}
 	// Growing to some MiB would copy them five times, to fresh memory, while calls wait.
-	u.encoded = make([]byte, 0, min(s.UnwrittenBytes(sp)/8*9, maxBytes))
+	u.encoded = s.takeTouched(min(s.UnwrittenBytes(sp)/8*9, maxBytes))
 	for _, g := range [...]*generation{c.frozen, c.dirty} {
 		if g == nil {
 			continue
@@ -42,6 +42,30 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 		}
 	}
 	return u
+}
+
+// ExpectUnwritten gets memory ready for an Unwritten of so many bytes, or with 0 lets go of it. Its first touch takes several times as long as
+// the copying, so that is done here, on a background lane. See journal/a-large-moves-two-stalls.md.
+func (s *Store) ExpectUnwritten(size int64) {
+	const pageBytes = 4 << 10
+	if ready := s.touched.Load(); size == 0 {
+		s.touched.Store(nil)
+	} else if ready == nil || int64(cap(*ready)) < size {
+		memory, turns := make([]byte, size), s.newTurns()
+		for at := 0; at < len(memory); at += pageBytes {
+			memory[at] = 0
+			turns.count()
+		}
+		s.touched.Store(&memory)
+	}
+}
+
+// takeTouched leaves that memory alone if it is too small, or far too large.
+func (s *Store) takeTouched(size int64) []byte {
+	if ready := s.touched.Load(); ready != nil && size <= int64(cap(*ready)) && 16*size > int64(cap(*ready)) && s.touched.CompareAndSwap(ready, nil) {
+		return (*ready)[:0]
+	}
+	return make([]byte, 0, size)
 }
 
 // UnwrittenBytes estimates the size of a space's changes from the latest few, on the machine lane.

@@ -91,3 +91,18 @@ func TestUnwrittenRecordsDoNotCarryAPageBeyondItsStripe(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeUnwrittenTakesTheMemoryThatIsReady(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	s.Set(1, []byte("k"), make([]byte, 10))
+	s.Set(2, []byte("k"), make([]byte, 1000))
+	s.ExpectUnwritten(4000)
+	for _, c := range []struct {
+		space SpaceID
+		takes bool
+	}{{1, false}, {2, true}, {2, false}} {
+		if u := s.Unwritten(c.space, 0, 1, 4000); cap(u.encoded) == 4000 != c.takes {
+			t.Errorf("%+v: its memory has %d bytes", c, cap(u.encoded))
+		}
+	}
+}
