@@ -69,7 +69,7 @@ type Transfer struct {
 	LeadStripes Count `default:"3" draw:"1.."`
 	// PeersTimeout is how long such a peer waits for the majority, before it fetches the rest of its copy alone.
 	PeersTimeout Duration `default:"2s" draw:"1ms..2s"`
-	// LoneBytes is the size from which a copy is not passed on if its source has no other, and as much spare time as the destination.
+	// LoneBytes is how much must be left of a copy for it not to be passed on, once its source has no other, and as much spare time as the destination.
 	LoneBytes DiskBytes `default:"64MiB" draw:"1B.."`
 	// MaxPagers is for how many of its receivers' windows a sender keeps tables open between two pages.
 	MaxPagers Count `default:"16" draw:"1.."`

@@ -237,8 +237,8 @@ func (p *Puller) countPassed(l *pull, w *window, got page) {
 	if w.waited, w.held = w.waited+p.lastCameAt-got.askedAt, w.held+got.held; w == &l.window {
 		l.earlySince = 0
 	}
-	// Passing on saves work, but moves what is left of it to the receivers, who have the most to do. So a large copy that has its source to itself goes directly.
-	if l.at.Bytes == 0 && got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone && p.Limits.LoneBytes.Reached(l.Copy.Bytes) {
+	// Passing on saves work, but moves what is left of it to the receivers, who have the most to do. So a large copy goes directly once it has its source to itself.
+	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone && p.Limits.LoneBytes.Reached(l.left()) {
 		p.Event("lone copy went directly")
 		l.alone = true
 	}
