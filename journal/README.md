@@ -114,6 +114,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
 - [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
+- [users-tokens](users-tokens.md): tokens that a tenant signs for any number of users, how their keys travel, and what 100,000 of them cost.
 - [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
 - [sharing-among-tenants](sharing-among-tenants.md): charging each request of the API to an account, so that no tenant crowds out another.
 
@@ -190,6 +191,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
 - [command-line](command-line.md): what the commands print, and how they wait.
 - [console](console.md): a console with no build step.
+- [the-consoles-faults](the-consoles-faults.md): eleven faults that a user found, and draining a group from the page.
 - [a-cut-for-clients](a-cut-for-clients.md): keeping a backup from having a client's call without the one before it.
 
 ### Checking
