@@ -70,3 +70,37 @@ func TestThisProgramChangesNothingOnAnOlderGrid(t *testing.T) {
 	g.rollOut()
 	g.run(g.present, "token create kiosk --service menu")
 }
+
+// The last release recorded no group's size, and its nodes' folders name neither the later groups nor the later gateways.
+func TestAGridOfTheLastReleaseChangesItsShape(t *testing.T) {
+	g := startLastRelease(t, "--groups 1 --replicas 3")
+	g.run(g.release, "add-group")
+	l := g.deployLedgers(2, 2)
+	for _, change := range []string{"add-group --replicas 5", "add-gateway", "remove-gateway 0"} {
+		g.fails("the grid is older than this program", g.present, "%s", change)
+	}
+	g.rollOut()
+	g.awaitPresentBuild()
+
+	stopCallers := l.startCallers()
+	g.run(g.present, "add-group --replicas 1")
+	for from, address := range []string{l.addresses[0], l.addresses[len(l.addresses)-1]} {
+		want := fmt.Sprintf("group 2 has fewer replicas than group %d (1, not 3)", from)
+		if said := g.run(g.present, "move %s --to 2 --dry-run", address); !strings.Contains(said, want) {
+			t.Errorf("%q is missing from:\n%s", want, said)
+		}
+	}
+	g.run(g.present, "add-group --replicas 5")
+	g.run(g.present, "drain 0")
+	g.run(g.present, "drain 1")
+	stopCallers()
+	for _, address := range l.addresses {
+		if at := g.where(address); at.Group != 3 {
+			t.Errorf("%s is on group %d", address, at.Group)
+		}
+	}
+	g.run(g.present, "add-gateway")
+	g.run(g.present, "remove-gateway 0")
+	g.connect()
+	l.audit()
+}
