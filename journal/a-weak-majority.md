@@ -70,6 +70,18 @@ In the simulation a group of five lacks two, and its machines are 70% busy:
 
 More calls are refused, since those used to wait for the replicas' return. The longest waits are those of the group's standstill: after 2 s at a sixth of the group's speed the follower had 7 s of replay.
 
+## On eight groups of separate machines
+
+Three of seven were killed in three groups and the registry, for 25 s, during the order of `eight-groups`. One run each.
+
+| | `a518d950` | `981c853f` |
+|---|---|---|
+| refused | 9.6% | none |
+| the median wait; p99; the longest | 153 ms; 4.8 s; 8.5 s | 50 ms; 181 ms; 0.8 s |
+| the returned followers were level after | 8 to 13 s; five of nine after 37 to 170 s | 5 to 10 s; four of nine after 25 to 116 s |
+
+**That shows no gain of this design.** The second run had other machines, of which two and not fourteen were denied a third of a core, and a day's other changes. No group then needed a slow follower.
+
 ## What is left
 
 - **A follower that is behind when it comes to be needed stops its group until it is level.** The calls of the first second wait for that. It may be 2 s behind, or twice as long as its last [delta](catching-up-by-a-delta.md) took, and it replays slowly.

@@ -40,6 +40,8 @@ type checkpoints struct {
 	writing bool
 	held    func() // writes the one that has been cut, while that waits to be verified
 
+	heldIndex uint64
+
 	writingBytes  int64 // about
 	writingPieces int64 // of those, in long streams
 	cutStreams    int64 // the bytes in all streams, at the last cut
@@ -148,9 +150,10 @@ func (a *applier) mayShare() bool {
 func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // overfull reports whether all entries must. The others may go on for longer only if the cache and the disk have room.
-// A checkpoint that waits to be verified holds none up: one of the next MaxUnverified ends that wait.
+// A checkpoint that waits to be verified holds none up: one of the next MaxUnverified ends that wait. It does as soon as such an entry
+// has run, since the control lane's word may be queued behind all that a start has read.
 func (a *applier) overfull() bool {
-	return a.held == nil && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
+	return (a.held == nil || a.heldIndex <= a.verified.index) && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
 		a.r.store.Dirty() > a.mostDirty())
 }
 
@@ -246,7 +249,7 @@ func (a *applier) cut() {
 		a.stock()
 		a.report(nil, nil)
 	}
-	a.held, a.rerun.target = func() { a.write(checkpoint, m, saved) }, entryHash{}
+	a.held, a.heldIndex, a.rerun.target = func() { a.write(checkpoint, m, saved) }, index, entryHash{}
 	a.stock()
 	a.report(nil, nil)
 	a.tellControl(func() { a.r.holdCheckpoint(index) })

@@ -379,6 +379,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## A queue or a table had no bound
 
+- [S2750](S2750-a-long-replay-wrote-no-checkpoint.md): a long replay after a start wrote no checkpoint, and took memory without bound.
 - [S10](S10-modules-were-never-freed.md): modules were never freed.
 - [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
 - [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
