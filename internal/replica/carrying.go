@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/carriers"
+	"meridian/internal/replica/handover"
 )
 
 // This file joins package carriers to a replica: as a carrier, and as a leader that has some.
@@ -77,7 +79,7 @@ func (c *streamSender) noteRound(now time.Duration, peers int) {
 func (c *streamSender) reviewCarriers(now time.Duration) {
 	if now >= c.wantedUntil {
 		c.roster = nil
-	} else if c.roster.Review(c.r.possibleCarriers(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
+	} else if c.roster.Review(c.possibleCarriers(), c.r.limits.Carriers.Use(), c.r.limits.CarrierTenure.Reached(now-c.changedAt)) {
 		c.changedAt = now
 	}
 	// Services that arrive through the log would have the leader send each of their bytes to every follower.
@@ -90,11 +92,25 @@ func (c *streamSender) reviewCarriers(now time.Duration) {
 	}
 }
 
-// possibleCarriers leaves out followers on the leader's own machine, which would only add to its packets.
-func (r *Replica) possibleCarriers() []uint16 {
-	return slices.DeleteFunc(slices.Clone(r.node.Steadiest()), func(i uint16) bool {
+// possibleCarriers leaves out followers on the leader's own machine, which would only add to its packets. As far as enough remain, it also
+// leaves out those on crowded hosts: a call that fans out passes a carrier of each group that it reaches, and waits for the slowest.
+func (c *streamSender) possibleCarriers() []uint16 {
+	r := c.r
+	followers := slices.DeleteFunc(slices.Clone(r.node.Steadiest()), func(i uint16) bool {
 		return world.SharesMachine(r.world, grid.NodeID{Group: r.cfg.Self.Group, Index: i})
 	})
+	host := func(i uint16) handover.Delay {
+		return handover.Delay{handover.Host: delayOf(c.l.observations.statuses[i].GetDelay())[handover.Host]}
+	}
+	byHost := func(a, b uint16) int { return cmp.Compare(host(a).Total(), host(b).Total()) }
+	for len(followers) > r.limits.Carriers.Get() {
+		worst := slices.MaxFunc(followers, byHost)
+		if excess, _ := host(worst).Excess(host(slices.MinFunc(followers, byHost))); !r.limits.SlowBy.Reached(2 * excess) { // it costs less than a hand-over
+			break
+		}
+		followers = slices.DeleteFunc(followers, func(i uint16) bool { return i == worst })
+	}
+	return followers
 }
 
 // carries reports whether a link's frames now go by carriers.

@@ -82,6 +82,21 @@ func TestACarrierThatFailsCostsCallsOnlyAMoment(t *testing.T) {
 	}
 }
 
+func TestACarrierOnACrowdedHostIsReplacedWhileThereAreBetterOnes(t *testing.T) {
+	withCarriers(t, func(g *carriedGrid) {
+		members := g.groups[0].members
+		for range 2 {
+			members[g.carrier.Index].hardware.Steal = 0.3
+			g.pass(3 * time.Second)
+			g.expectAllCarried()
+			g.expect(members[g.carrier.Index].hardware.Steal == 0, "%v carries on", g.carrier)
+		}
+		members[g.carrier.Index].hardware.Steal = 0.3 // now only one of the four is better, and two are needed
+		g.pass(3 * time.Second)
+		g.expectAllCarried()
+	})
+}
+
 func TestANewLeaderFindsCarriers(t *testing.T) {
 	withCarriers(t, func(g *carriedGrid) {
 		old := g.groups[0].leader().id
