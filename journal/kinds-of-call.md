@@ -28,3 +28,16 @@ A call that is answered from a timer ran at 35,631 a second, for 135 µs. The la
 - **A byte that is echoed costs 47 ns,** or 16 on each replica. The profile is flat: copies are 22%, page faults 11%, checkpoints 11%, the collector 10% and AES 8%. The reply is saved on every replica for resends, and reaches the disk
   if no later call has acknowledged it by the checkpoint. No single copy had more than 2%, so pooled frames would gain little.
 - **gRPC adds about 250 µs to a small call.** It was not profiled here: see [gateway-cost](gateway-cost.md).
+
+## At 9620c077
+
+Three runs of 1.5 s, with new seeds. The grid had 3 cores of a busy machine, and the generator one. Each cell has the calls a second, and the median of the grid's CPU time for a call.
+
+| an echo of | 32 B | 16 KiB | 1 MiB |
+|---|---|---|---|
+| Go client | 60,658, 54,143, 50,904; 46 µs | 5,600, 5,818, 5,988; 498 µs | 87, 83, 88; 33 ms |
+| HTTP | 20,372, 19,389, 21,318; 133 µs | 5,385, 5,397, 5,427; 537 µs | 88, 78, 91; 34 ms |
+| gRPC | 8,376, 8,075, 11,173; 329 µs | 3,764, 3,467, 3,523; 816 µs | 85, 71, 63; 41 ms |
+| [TypeScript](the-typescript-client.md), which was the worst gap | 2,663, 3,382, 2,615; 718 µs | 1,867, 1,586, 1,687; 1,220 µs | 96, 87, 98; 31 ms |
+
+The TypeScript client doesn't fill the grid, whose time then goes to small entries. A profile of the largest body is as flat as before: copies are 25%, checkpoints 13% and page faults 11%, and no single copy has 2%.

@@ -48,3 +48,27 @@ We had guessed that the 2 s between attempts to seal the log was the pause. Shor
   for that. Hence the network namespace, which also frees the run from choosing ports.
 - `restatectl provision` exited with 0 when the node was not yet up, and the cluster then waited for ever. The tool
   now reads what it says.
+
+## The figures of format 27
+
+`go run ./tools/peer -cores 4 -generator-cores 1` at 9620c077, on a Xeon whose other cores and whose disk were busy. A build ran on the same cores during Meridian's first run, which gave most of its lowest figures.
+[The last series](earlier-figures.md#against-a-peer) had twice the cores. Since then Restate's CPU time for a counter's call has gone from 1,855 to 2,471 µs with no change, and Meridian's from 87 to 132, or through the Go client from 17 to 39. All three replicas now run each call.
+
+| work | system | callers | calls/s | p50 ms | p99 ms | CPU µs a call | cores busy | generator's |
+|---|---|---|---|---|---|---|---|---|
+| counter, 1,000 keys | Restate | 256 | 1,207 (1,165 to 1,334) | 193 | 505 (450 to 533) | 2,471 (2,190 to 2,515) | 2.9 | 0.1 |
+| counter, 1,000 keys | Meridian | 256 | 21,199 (17,410 to 21,983) | 12 | 24 (23 to 33) | 132 (128 to 145) | 2.8 | 0.6 |
+| counter, 1,000 keys | Meridian, pipelined Go client | 2,048 | 63,782 (40,190 to 78,935) | 31 | 68 (48 to 100) | 39 (33 to 48) | 2.5 | 0.8 |
+| one hot key | Restate | 256 | 224 (173 to 268) | 1,092 | 1,223 (1,053 to 1,814) | 7,470 (6,596 to 8,632) | 1.7 | 0.0 |
+| one hot key | Meridian | 256 | 23,699 (15,264 to 31,082) | 10 | 23 (18 to 35) | 104 (87 to 106) | 2.5 | 0.6 |
+| one hot key | Meridian, pipelined Go client | 2,048 | 77,066 (53,380 to 92,863) | 26 | 52 (43 to 76) | 27 (25 to 28) | 2.1 | 0.9 |
+| service to service | Restate | 256 | 485 (454 to 632) | 466 | 868 (618 to 1,075) | 6,044 (4,565 to 6,444) | 2.9 | 0.0 |
+| service to service | Meridian | 256 | 12,828 (11,921 to 14,162) | 19 | 37 (32 to 48) | 206 (191 to 207) | 2.6 | 0.4 |
+| service to service | Meridian, pipelined Go client | 2,048 | 39,156 (28,559 to 39,525) | 52 | 80 (77 to 142) | 70 (68 to 75) | 2.7 | 0.5 |
+| counter, one caller | Restate | 1 | 173 (117 to 182) | 5.4 | 10 (9.8 to 16) | 8,127 (7,486 to 10,142) | 1.4 | 0.0 |
+| counter, one caller | Meridian | 1 | 1,137 (710 to 1,200) | 0.8 | 3.4 (1.6 to 6.0) | 1,316 (1,152 to 1,319) | 1.4 | 0.1 |
+
+| system | moves | longest wait across a move, ms | with no move, ms | from order to end, ms | calls resent |
+|---|---|---|---|---|---|
+| Restate | 6 | 247 (103 to 531) | 52 (51 to 60) | 1,934 (1,398 to 2,963) | 0 |
+| Meridian | 6 | 5.2 (3.9 to 7.8) | 4.4 (4.0 to 29) | 84 (80 to 195) | 0 |

@@ -9,6 +9,7 @@ These are single runs on four cores of a busy machine, of which the generator ha
 |---|---|---|---|
 | by `fetch` | 634, 749 | 505 | 88 |
 | **by `node:http`, with no abort signal** | 4,119 | 1,531 | 96 |
+| that, in three later runs of 1.5 s | 2,663, 3,382, 2,615 | 1,867, 1,586, 1,687 | 96, 87, 98 |
 
 **The choice.** In Node the client sends by `node:http`, behind the few members of a response that it uses. So resending, timeouts and the checks of a reply are written once, for both ways.
 `process.getBuiltinModule` finds the module, so a bundler sees no import, and Node before 20.16 keeps `fetch`. The abort signal was 6% of the old profile, and is now made only for `fetch`. It was not timed by itself.
