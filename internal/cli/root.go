@@ -45,7 +45,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			rolloutCommand(), restartCommand(), canStopCommand(), metricsCommand(), replaceCommand(), addGroupCommand(), addGatewayCommand(), removeGatewayCommand(),
+			rolloutCommand(), restartCommand(), canStopCommand(), replaceCommand(), addGroupCommand(), addGatewayCommand(), removeGatewayCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tenantCommand(), egressCommand(), secretCommand(), tokenCommand(), userKeyCommand(), auditCommand(),
 		}},
 		{"Back up:", []*cobra.Command{
