@@ -1,6 +1,6 @@
 # The figures of format 27
 
-This build ran in turn with the last release, 4810e2f4, three times each. Each series had its own quiet machine of 32 cores, with one disk for all replicas.
+In the first three series, this build ran in turn with the last release, 4810e2f4, three times each. Each series had its own quiet machine of 32 cores, with one disk for all replicas.
 Each pair of runs had a new seed, and each build ran its own `meridian bench`. **Every run passed, and finished all its moves.**
 A star marks a run in which the machine was denied over a core on average. Values are in the order of the seeds.
 
@@ -75,14 +75,53 @@ They ran for 17 and 15 s, and the release for 35 and 21 s. Three of the release'
 | | stall, ms | 2515, 1894, 1905 | 1157, 1389\*, 1193 | 1,000: **missed** |
 | | largest replica, MiB | 374, 380, 372 | 442, 430\*, 424 | 1,024: met |
 
-## A second series of `busy-order`
+## The large order again, with and without shorter stints
 
-It asked whether the shorter stints of 1f33db3f do harm. The traffic was cut to 23 s, there was no control, and the two builds alternated. None refused a call.
+`busy-order` ran for 23 s with no control, on another machine, with seeds 27401 to 27403. 4545b859 ran in turn with the same build less 1f33db3f, which shortened background work's stints.
+Every run passed, with no call refused and no change of leader. Its CPUs waited 2 to 7.5 s for the host's.
 
-| | 4545b859 | with 1f33db3f undone |
+| figure | 4545b859 | without 1f33db3f |
 |---|---|---|
 | longest wait, ms | 150, 61, 86 | 220, 131, 70 |
-| bystanders' p99 | 3.6, 1.6, 1.9× | 4.6, 3.5, 1.6× |
+| `bystander_p99_ratio` | 3.6, 1.6, 1.9 | 4.6, 3.5, 1.6 |
+| the urgent order, s | 0.58, 0.48, 0.66 | 0.44, 0.64, 0.41 |
 | the large order, s | 18.3, 8.9, 10.4 | 15.7, 22.8, 9.4 |
 
-Undoing it gains nothing that shows, so it stays. The three worst runs were the three in which the shared disk's flushes were slow.
+The runs can't tell the two apart. In the three worst, the longest wait went mostly to flushes, and the order outlasted the traffic, so their waits may be understated.
+**So the large order missed its 15 s in one of this build's six runs.**
+
+## Faults and queries
+
+2fbcb43c ran alone, not in turn with the release, with seeds 27501 to 27503. Every run passed.
+The machine's CPUs waited 85, 77 and 89 s for the host's, which is much. Most of that was during `sick-leader`.
+
+`lost-zone` ran for 31 s, with its second order and the cut at 20 in place of 30. `sick-leader` ran for 21 s, with its fault at 4 and its order at 5.
+`peak-return-leader` ran for 32 s. Three followers of one of two busy groups are away for 20 s. Its leader is killed at second 27, 4 s after their return. No call was refused in these three.
+
+| workload | longest wait, ms | target | changes of leader |
+|---|---|---|---|
+| `lost-zone` | 507, 661, 582\* | 600: **missed** in one | 2, 2, 4\* |
+| at the kill alone | 184, 161, 324\* | | |
+| `sick-leader` | 353\*, 246\*, 258\* | 600: met | 1, 1, 1 |
+| `peak-return-leader` | 227, 172, 137 | 500: met | 1, 1, 1 |
+| in the four seconds from 22, as the three return | 53, 58, 46 | | |
+
+`hot-reads` ran for only 7 s, so a rate just over the group's capacity could pass unrefused. Each read computes for 200 µs, beside 500 writes a second.
+
+| reads offered a second | runs | reads refused | their p99, ms | the writes' p99, ms |
+|---|---|---|---|---|
+| none | 3 | | | 2.1, 2.4, 2.3 |
+| 16,000 queries | 1 | none | 10 | 4.2 |
+| 20,000 queries | 3 | none | 19, 14, 13 | 4.8, 4.4, 4.7 |
+| 24,000 queries | 1 | 5.3% | 254 | 5.2 |
+| 28,000 queries | 1 | 21% | 255 | 5.8 |
+| 3,500 calls | 1 | none | 176 | 176 |
+| 4,000 calls | 1 | none | 43 | 43 |
+| 4,500 calls | 1 | 11% | 420 | 420 |
+
+With none refused, queries carry 5.0 times the reads that calls do, which just meets the target of 5. Overloaded, they answer about 5.6 times as many.
+At 20,000 the writes' p99 is 2.3, 1.8 and 2.0 times that with no reads, which **misses** the target of 1.5.
+
+## Not measured
+
+`peak-return` by itself and its time to be level again, `peak-faults`, `peak-leader`, `peak-freeze`, `busy-gigabyte`, `four-gigabytes`, and the families `upheaval` and `wander`.
