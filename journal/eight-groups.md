@@ -7,3 +7,8 @@ The [full grid](where-the-time-goes.md) left three things unexplained, and one m
 3. What do callers wait while three of seven replicas are away?
 
 `workloads/eight-groups.toml` has the full grid's load for each group, and its whole order, on a sixth of the machines. The first runs are of a518d950, before any change for these questions.
+
+## Far zones and power cuts
+
+Two further questions need few machines. What do a move, a lost leader and a catch-up cost with round trips of 100 ms between zones? And does every promise hold when machines really lose power during waves of moves and catch-ups?
+`workloads/far-zones.toml` asks the first, on 11 machines.
