@@ -237,6 +237,7 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
 - [where the time goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the hardware's limit.
+- [eight groups](eight-groups.md): an order, faults, far zones and real power cuts, on separate machines.
 - [the main job's targets](the-main-jobs-targets.md): each target for moves, its latest figure, and where the time of each miss goes.
 - [the last check of format 26](the-last-check-of-format-26.md): seeds, mutants and a soak, and what failed.
 - [the last check](the-last-check.md): seeds, mutants, a soak and the check from outside before the release, and what failed.
