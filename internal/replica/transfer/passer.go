@@ -36,7 +36,7 @@ type Passer struct {
 	Event    func(name string)
 
 	mu    sync.Mutex
-	inbox []received // which the receivers' windows bound
+	inbox []received
 
 	sweeping atomic.Bool // it keeps something
 
@@ -49,6 +49,9 @@ type Passer struct {
 
 // asMuch is the part of the destination's spare time from which a source counts as having as much.
 const asMuch = 0.75
+
+// maxInboxFrames is far more than the receivers' windows allow.
+const maxInboxFrames = 4096
 
 type received struct {
 	from  grid.NodeID
@@ -107,7 +110,9 @@ func IsForPasser(frame []byte) bool {
 // Receive takes a peer's grid.FramePass, or a grid.FramePage of which IsForPasser is true, from any goroutine.
 func (p *Passer) Receive(from grid.NodeID, frame []byte) {
 	p.mu.Lock()
-	p.inbox = append(p.inbox, received{from, frame})
+	if len(p.inbox) < maxInboxFrames {
+		p.inbox = append(p.inbox, received{from, frame})
+	}
 	first := len(p.inbox) == 1
 	p.mu.Unlock()
 	if first {
