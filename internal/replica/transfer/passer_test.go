@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/store"
 )
 
@@ -114,5 +115,30 @@ func TestAPasserKeepsLittleAndNotForLong(t *testing.T) {
 	b.now += b.Limits.KeepPassedTime.Get()
 	if b.sweep(); b.bytes != 0 || len(b.feeds)+len(b.fronts) > 0 || b.sweeping.Load() {
 		t.Errorf("it still has %d bytes, %d feeds and %d fronts", b.bytes, len(b.feeds), len(b.fronts))
+	}
+}
+
+// Such a passer answers a first fetch at once, and may have a thin link.
+func TestOnlyTheReplicaThatMadeAStripeSlowIsLeftOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		usual, waited, held  time.Duration
+		passerOut, senderOut bool
+	}{
+		"the passer":          {10 * time.Millisecond, 300 * time.Millisecond, 10 * time.Millisecond, true, false},
+		"the sender":          {10 * time.Millisecond, 300 * time.Millisecond, 290 * time.Millisecond, false, true},
+		"all are as slow":     {150 * time.Millisecond, 400 * time.Millisecond, 200 * time.Millisecond, false, false},
+		"nobody would notice": {time.Millisecond, 50 * time.Millisecond, time.Millisecond, false, false},
+	} {
+		p, _ := pullerOf(t, 1, host.Copy{})
+		l, origin := p.pulls[0], grid.NodeID{Group: 1, Index: 2}
+		for range 20 {
+			p.judge(l, &window{taken: 1, route: route{passer: 2, waited: 2 * c.usual, held: c.usual}}, grid.NodeID{Group: 1})
+		}
+		peers, source := &p.end(p.Self.Group).roster, &p.end(1).roster
+		peers.probeAt, source.probeAt = roster{}.probeAt, roster{}.probeAt
+		p.judge(l, &window{taken: 1, route: route{passer: 1, waited: c.waited, held: c.held}}, origin)
+		if passerOut, senderOut := peers.probeAt[1] != 0, source.probeAt[2] != 0; passerOut != c.passerOut || senderOut != c.senderOut {
+			t.Errorf("%s: the passer is out: %v, and the sender: %v", name, passerOut, senderOut)
+		}
 	}
 }

@@ -17,7 +17,7 @@ var scenarios = map[string]scenario{
 	"sum-a-passed-page-anew":                 {"./internal/replica/transfer", "TestDamageInAPassersMemoryShows"},
 	"run-ahead-of-the-majority":              {"./internal/replica/transfer", "TestAPasserKeepsItsPeersNearTheMajority"},
 	"ask-a-silent-passer-again":              {simPackage, "TestACopyOutlivesAPasser"},
-	"keep-a-slow-passer":                     {simPackage, "TestACopyOutlivesAPasser"},
+	"keep-a-slow-passer":                     {"./internal/replica/transfer", "TestOnlyTheReplicaThatMadeAStripeSlowIsLeftOut"},
 	"believe-a-result-below-its-floor":       {simPackage, "TestAFollowerThatIsBehindAnswersNoQuery"},
 	"take-a-read-index-from-a-minority":      {simPackage, "TestAFormerLeaderThatWasPausedGivesNoStaleAnswer"},
 	"take-a-read-index-from-an-old-disk":     {simPackage, "TestARestoredOldDiskGivesNoReadIndex"},
