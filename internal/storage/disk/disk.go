@@ -144,9 +144,6 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if category == store.CategoryCompaction {
 		process.RunInBackground() // Pebble starts a goroutine for each compaction
 	}
-	if category == store.CategoryIngest {
-		return &directTable{File: f}, nil
-	}
 	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }, piece: tableBufferBytes, inFlight: tableBufferBytes}
 	if category == store.CategoryIngest {
 		out.piece, out.inFlight = copyPieceBytes, copyInFlightBytes
