@@ -32,6 +32,26 @@ In the simulation, with one passer of six killed, cut off, slow or damaging its 
 
 **What is weaker.** All copies now have the same pages. So a replica of the source that sends wrong pairs under a right checksum spoils all seven, where it spoiled up to four, and the move is aborted.
 
+## What it gains, and what it costs
+
+Each line compares one build with and without passing on.
+
+| | directly | passed on |
+|---|---|---|
+| 50 services, 130 MiB, between groups of 7 on four shared cores, alternating: CPU time of the source's followers, with their idle cost | 7.4, 7.4, 7.1 s | 5.0, 5.4, 3.7 s |
+| that of the destination's | 7.3, 7.9, 7.5 s | 9.8, 9.6, 9.7 s |
+| the order | 7.4, 7.5, 6.4 s | 6.2, 6.5, 4.5 s |
+| 500 MiB between groups of 3, by one profile each: a sender's CPU time for a GiB; a receiver's | 2.0; 2.6 s | 0.9; 4.2 s |
+| between groups of 3, one run each: 178 MiB of 32 B values; 400 MiB of 256 KiB values | 3.1; 4.8 s | 2.7; 4.7 s |
+| `hot-source`, one run each, on 32 cores whose host denied them much time: the order; the longest wait | 20.7; 2.5 s | 14.3; 1.8 s |
+
+On separate machines, eight groups ended 498 moves after 13.5 s. That had been 53 s, but 14.5 with only the budget's [idle cores](idle-cores.md), each in one run on other machines. So there it adds little: those sources had a core to spare.
+
+**The bytes still travel seven times,** and now the receivers send them, who had the most to do already. On those machines a copy of 3.7 GiB was bound by its receivers, and took 85 s, against 70 without passing on.
+So a copy with 64 MiB left goes directly once its source has no other, and about as much spare time as the destination. The passer compares the two, and says so in the page, so all receivers change at the same stripe.
+
+Not built: a passer copies each page for each peer, since the transport doesn't say when it has sent a shared one. That is a tenth of a receiver's time in groups of 3.
+
 ## Wrong guesses
 
 - Rounding within a stripe's second half is enough for binary keys. With decimal ones, stripes of 200 keys that began at odd hundreds never met those at even ones.
