@@ -92,9 +92,13 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task testservi
 	task.Session, task.Number = from.name, from.numbers+1
 	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == testservice.Never
+	revivals := from.service.revivals
 	c := s.call(from, testservice.Method, task.Encode(), func(o *outcome) {
 		o.ending = task.Ending
 		s.clients.outcomes = append(s.clients.outcomes, o)
+		if o.callee.revivals != revivals && o.status == grid.Replied && s.group(o.route.Owner).destroyed {
+			return // the reply has outlasted its group, and quotes a line that the revival has lost
+		}
 		if mark, err := testservice.DecodeMark(o.body); err == nil && o.status == grid.Replied {
 			o.callee.confirmed = max(o.callee.confirmed, mark.Line)
 		}
