@@ -51,3 +51,23 @@ A listener has no queue, only a position. Those at one position share a read, an
 
 Places are not shared by the rule of `admission.Pool`, which gives one tenant a fifth: with a limit of 20,000 files that is 2,200. A listener can resume, so one tenant may have all, and gives way when another comes.
 A browser has a connection of HTTP/2 to itself, and a tenant could have only 256 of those busy. So a connection with a subscription counts among the listeners instead.
+The bound was for malformed requests, which the server answers by itself, and which only its goroutines show. Counting a connection's bytes can't replace it: a hundred such requests are 1.3 KB, as an honest one is.
+So the gateway watches the number of goroutines, and above a bound closes the listeners' connections that send anything. That protects its memory, but can't tell whose fault it is. Counting frames would, if the gateway ended TLS beneath its server.
+
+## Turns at writing
+
+On four cores of a busy machine, which the 10,000 listeners shared with the grid, at 20 events a second. One run each. The gateway had about two cores, and that is 200,000 writes a second.
+
+| | an event: p50, p99, ms | a call through the same gateway: p50, p99, ms |
+|---|---|---|
+| each event wakes all listeners | 106, 250 | 43, 140 |
+| three write at a time, and tenants take turns | 787, 1,494 | 5.0, 77 |
+| and one that is behind gets all kept reads in one write | 142, 209 | 5.8, 42 |
+
+**A wrong guess.** It seemed that events would join by themselves when writes fall behind. They did only while all listeners fell behind together. Once the first were ready early, each read had one event, and the rest were given those one by one.
+
+## Checks
+
+A call that doesn't publish takes 14,204 instructions in `BenchmarkCalmCall`, by `valgrind`, and took 14,217 before.
+`TestTopicSeeds` catches all ten mutants. Of 192 seeds, 32 of them with groups of mixed sizes, one failed, by a fault of the check of exports:
+a destroyed group's reply reached its client after the revival, and its line was taken for one that the revived service must have.

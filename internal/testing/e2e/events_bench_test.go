@@ -36,7 +36,7 @@ type eventsCase struct {
 func BenchmarkEvents(b *testing.B) {
 	for _, c := range []eventsCase{
 		{7, 0, 1, 20, ""}, {7, 1, 1, 20, ""}, {7, 10_000, 1, 20, ""}, {7, 10_000, 1, 20, "moves"}, {7, 10_000, 1, 20, "kill"},
-		{7, 10_000, 1, 1000, ""}, {7, 10_000, 5000, 10_000, ""}, {7, 10, 1, 20_000, ""},
+		{7, 10_000, 1, 200, ""}, {7, 10_000, 5000, 10_000, ""}, {7, 10, 1, 20_000, ""},
 	} {
 		b.Run(strings.TrimSpace(fmt.Sprintf("%d replicas, %d listeners, %d topics, %d a second %s", c.replicas, c.listeners, c.topics, c.rate, c.fault)), func(b *testing.B) {
 			if b.N > 1 { // the first run of one is only the framework's trial
