@@ -135,13 +135,16 @@ func (s *Subscription) connect() error {
 		}); failure != nil {
 			err = failure
 		}
+		_, own := errors.AsType[*Error](err)
 		if hasCode(err, outcome.Unauthenticated) {
 			refusal = err
+		} else if own { // this gateway has nothing against the token
+			refusal, untried = nil, len(c.gateways)
 		}
 		if refusal != nil {
 			untried--
 		}
-		switch _, own := errors.AsType[*Error](err); {
+		switch {
 		case s.ctx.Err() != nil:
 			return interrupted(context.Cause(s.ctx))
 		case err == nil, isFinal(err) && err != refusal:

@@ -5,11 +5,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/events"
 	"meridian/internal/protocol/outcome"
 )
 
@@ -64,6 +66,32 @@ func TestATokenThatNoGatewayAcceptsIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 	if _, err := c.Grid().Where(t.Context(), connect.NewRequest(new(apiv1.WhereRequest))); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Error(err)
+	}
+}
+
+// P2800.
+func TestASubscriptionWaitsAtAGatewayThatAcceptsItsToken(t *testing.T) {
+	var asked atomic.Int32
+	waiting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) <= 2 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			io.WriteString(w, `{"code": "unavailable"}`)
+			return
+		}
+		w.Header().Set("Content-Type", events.ContentType)
+		io.WriteString(w, "id: 7\n\n")
+	}))
+	defer waiting.Close()
+	c, _ := New(Config{Gateways: []string{aheadOfTime(t), waiting.URL}, Token: "good"})
+	defer c.Close()
+	if s, err := c.Subscribe(t.Context(), "s", "news", FromNow); err != nil || s.LastID() != "7" {
+		t.Error(err)
+	}
+
+	refused, _ := New(Config{Gateways: []string{aheadOfTime(t), aheadOfTime(t)}, Token: "bad"})
+	defer refused.Close()
+	if _, err := refused.Subscribe(t.Context(), "s", "news", FromNow); !hasCode(err, outcome.Unauthenticated) {
 		t.Error(err)
 	}
 }

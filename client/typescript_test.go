@@ -13,7 +13,7 @@ func compileTypeScript(t *testing.T) string {
 	if _, err := exec.LookPath("tsc"); err != nil {
 		t.Skip("tsc is not on PATH")
 	}
-	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs", "testdata/sockets.mjs"} {
+	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs", "testdata/sockets.mjs", "testdata/renewal.mjs"} {
 		_, err := os.Stat(input) // or go test would not see that a cached result is stale
 		must(t, err)
 	}
@@ -54,6 +54,15 @@ func TestTheTypeScriptClientOutlastsFaultsOfRealSockets(t *testing.T) {
 				t.Errorf("%v: %s", err, output)
 			}
 		})
+	}
+}
+
+// P2800.
+func TestATypeScriptSubscriptionRenewsItsTokenThroughAnOutage(t *testing.T) {
+	node := exec.CommandContext(t.Context(), "node", "renewal.mjs")
+	node.Dir = compileTypeScript(t)
+	if output, err := node.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }
 

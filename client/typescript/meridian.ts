@@ -182,6 +182,8 @@ export class Client {
         const refusal = await stream.open(await this.request(url, { method: "GET", headers, redirect: "manual", cache: "no-store" }, stream.watch));
         if (!refusal) return stream;
         problem = refusal;
+        wait.unwilling.delete(gateway);
+        if (problem.code !== "unauthenticated") wait.tokens.delete(token);
       } catch (error) {
         if (wait.unwilling.size > 0) wait.unwilling.add(gateway);
         problem = { kind: "refusal", code: "unavailable", detail: `No answer from ${this.gateways[gateway]}: ${error}`, retryable: true };

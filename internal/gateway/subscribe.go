@@ -117,7 +117,9 @@ func (g *Gateway) serveSubscription(w http.ResponseWriter, r *http.Request, l *l
 	case <-time.After(timeout):
 		d.Failure = &router.Outcome{Code: outcome.Unavailable}
 	case <-l.ctx.Done():
-		d.Failure = l.whyEnded()
+		if d.Failure = l.whyEnded(); context.Cause(l.ctx) == token.ErrExpired { // it was good when it came, so its client is to try on
+			d.Failure = &router.Outcome{Code: outcome.Unavailable}
+		}
 	}
 	if d.Failure != nil {
 		g.refuseSubscription(w, r, failedSubscription(d.Failure, s))

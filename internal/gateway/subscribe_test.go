@@ -18,7 +18,7 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// endlessTopics is a fanout.Router. Its topic "endless" always has another large event, and every other has none.
+// endlessTopics is a fanout.Router. Its topic "endless" always has another large event, "down" is never read, and every other has none.
 type endlessTopics struct{}
 
 func (endlessTopics) PartitionOf(address string) string { return address }
@@ -29,7 +29,9 @@ func (endlessTopics) Ask(grid.GroupID, *control.Question, time.Duration, func(*c
 func (endlessTopics) Query(queries []router.Query, done func(router.Outcome)) {
 	q, _ := events.DecodeRequest(queries[0].Body)
 	page := events.Page{From: q.After}
-	if q.Topic == "endless" {
+	if q.Topic == "down" {
+		return
+	} else if q.Topic == "endless" {
 		page.End, page.Events = events.ID{Number: 1 << 60}, []events.Event{{Body: []byte(strings.Repeat("x", events.MaxBodyBytes))}}
 	}
 	done(router.Outcome{Body: page.Append(nil)})
@@ -72,6 +74,20 @@ func TestListenersOverHTTP2AreNotBusyConnectionsUntilTheGatewayIsSwamped(t *test
 	if _, err := io.ReadAll(last.Body); err == nil {
 		t.Error("the stream has ended in order")
 	}
+}
+
+// P2800: told unauthenticated, a client would take the token that it has just renewed for a bad one, and give up.
+func TestATokenThatExpiresWhileItsTopicIsDownIsNotBlamed(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{})
+	go func() {
+		for gateway.listeners.len() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
+	}()
+	waited, _ := gateway.listen(g.token(token.Claims{Role: token.Call}), "down", false)
+	want(t, waited.Status, "503 Service Unavailable")
 }
 
 func TestAListenerThatDoesNotReadHoldsUpNobodyAndEndsWithItsGateway(t *testing.T) {

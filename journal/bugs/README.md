@@ -556,6 +556,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## An error was taken for proof of its cause
 
+- [P2800](P2800-a-subscription-gave-up-on-a-good-token.md): in an outage, a subscription gave up on a good token.
 - [P2550](P2550-an-answered-request-was-sent-again.md): a request whose response broke off was sent again.
 - [L805](L805-read-error-taken-for-damage.md): a brief read error at a start cost a sound state.
 - [L814](L814-a-prune-believed-a-proxys-404.md): a prune believed a proxy's 404.
@@ -719,6 +720,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Slips and omissions with no common cause
 
+- [P2801](P2801-reads-of-topics-counted-as-queries.md): a gateway's reads of topics were counted as clients' queries.
 - [P2552](P2552-a-secret-of-257-bytes-was-refused.md): a secret of more than 256 bytes was refused.
 - [P2553](P2553-sdktest-sent-what-a-gateway-refuses.md): `sdktest` sent requests that a gateway refuses.
 - [N1](N1-a-capital-letter-dropped-a-plans-moves.md): a key that was given twice, in two cases, dropped a plan's earlier moves.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"time"
 
 	"meridian/internal/protocol/outcome"
@@ -12,9 +13,10 @@ type Counter func(method string, query bool, code outcome.Code, waited time.Dura
 // Meter has the router count the calls and queries to each address for which find returns a Counter. It is asked for every one.
 func (r *Router) Meter(find func(address []byte) Counter) { r.do(func() { r.findCounter = find }) }
 
-// metered returns what is to be told of a call's end, in the place of done.
+// metered returns what is to be told of a call's end, in the place of done. The platform's own methods aren't counted:
+// a gateway reads topics with one of those.
 func (r *Router) metered(address, method []byte, query bool, done func(Outcome)) func(Outcome) {
-	if r.findCounter == nil {
+	if r.findCounter == nil || bytes.HasPrefix(method, []byte("$")) {
 		return done
 	}
 	count := r.findCounter(address)

@@ -41,6 +41,7 @@ func TestNamedServicesHaveMetricsForEachMethod(t *testing.T) {
 		u.run("call two bump")
 		u.run("move one --to %d", 1-decoded[place](u, "where one").Group)
 	}
+	u.follow(c, "one", "").Close()
 	page, own := scrape(operator), `meridian_method_calls_total{method="bump",service="acme:box",type="call"} 3`+"\n"
 	u.contains(page, own,
 		`meridian_method_calls_total{method="bump",service="one",type="call"} 6`+"\n",
@@ -50,6 +51,9 @@ func TestNamedServicesHaveMetricsForEachMethod(t *testing.T) {
 		`meridian_method_errors_total{kind="reject",method="panic",service="one",type="query"} 3`+"\n")
 	if strings.Contains(page, `service="two"`) || strings.Contains(page, `meridian_method_seconds_sum{method="bump",service="one",type="call"} 0`+"\n") {
 		t.Errorf("a service that is not named is counted, or no time is:\n%s", page)
+	}
+	if strings.Contains(page, `method="$`) { // P2801
+		t.Errorf("the gateway's own reads are counted:\n%s", page)
 	}
 	if page = scrape(tenant); !strings.Contains(page, own) || strings.Contains(page, `service="one"`) {
 		t.Errorf("the tenant is shown:\n%s", page)
