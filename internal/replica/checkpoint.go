@@ -166,6 +166,7 @@ func (a *applier) dirtyLimit() int {
 }
 
 func (a *applier) maybeCheckpoint() {
+	a.r.account.SetStoreLags(a.writing && !a.starved && a.r.store.Dirty() > a.dirtyLimit())
 	if a.machine != nil && len(a.tasks.Offers) > 0 {
 		a.measureUnwritten()
 	}

@@ -67,6 +67,7 @@ type Account struct {
 	grantedAt time.Duration
 	between   float64 // the share of the time between entries, less the margin
 	beside    float64 // the share that idle cores allow
+	storeLags bool
 	workedAt  time.Duration
 	chargedTo time.Duration // by the clock of Charge
 
@@ -135,7 +136,20 @@ func (a *Account) Measure(now, betweenClock time.Duration, idleCores func() floa
 
 func (a *Account) used(now time.Duration) bool { return a.workedAt != 0 && now-a.workedAt <= a.stale() }
 
-func (a *Account) room() float64 { return max(a.between, a.beside) }
+func (a *Account) room() float64 {
+	if a.storeLags {
+		return Floor
+	}
+	return max(a.between, a.beside)
+}
+
+// SetStoreLags says whether a checkpoint is due while the last is still being written. Checkpoints are the calls' work, but stand in
+// one line with copies, for the core and for the disk. No entry's wait shows that they fall behind, until services have to sit out their turns.
+func (a *Account) SetStoreLags(lags bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.storeLags = lags
+}
 
 // RoomInLog returns the share that entries leave of their own lane, which no other core can add to.
 func (a *Account) RoomInLog() float64 {
