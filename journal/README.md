@@ -46,6 +46,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [one-budget](one-budget.md): one budget of time for moves, staging and backups, with calls first.
 - [tracing-an-order](tracing-an-order.md): what held the core during an order, and a signal for each kind of harm.
 - [idle-cores](idle-cores.md): copies on machines of two cores, and why yielding gives no priority there.
+- [calls-before-an-order](calls-before-an-order.md): tiny moves, short gaps and late checkpoints during an order.
 - [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.

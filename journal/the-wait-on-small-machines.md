@@ -59,7 +59,7 @@ The gap grew with the busy share and the time of a commit, and both grow with th
 Each figure is three to six turns of one run, or twelve in the last row. The first two rows had the yielding helper below, and the last two a third processor.
 **It gains on cores that are a replica's own, and nothing on those virtual machines,** where a packet is dear and the slowest leader has no idle time. So the more careful setting was chosen.
 
-It costs CPU time: in the second row a leader used 1.13 cores where it had used 0.85, and a follower 0.68 for 0.57. So the gap is whole while anything moves or is backed up, or a replica is away or lags, and orders and faults find what they found before.
+It costs CPU time: in the second row a leader used 1.13 cores where it had used 0.85, and a follower 0.68 for 0.57. So the gap is whole while a replica is away or lags, and faults find what they found before. At first it was whole during moves too, which [callers noticed](calls-before-an-order.md).
 
 ## Tried, and not kept
 

@@ -40,7 +40,7 @@ const (
 	idleMargin = 0.2
 	// roomIntervals is over about how many intervals a replica's room is averaged.
 	roomIntervals = 2
-	// besideIntervals is the same for idle cores, which the kernel counts coarsely.
+	// besideIntervals is the same for idle cores and for work, which are counted coarsely.
 	besideIntervals = 4
 	// After staleIntervals a figure says nothing any more. That is also the longest that any work waits.
 	staleIntervals = 10
@@ -67,6 +67,7 @@ type Account struct {
 	grantedAt time.Duration
 	between   float64 // the share of the time between entries, less the margin
 	beside    float64 // the share that idle cores allow
+	taken     float64 // the share that work has lately had
 	storeLags bool
 	workedAt  time.Duration
 	chargedTo time.Duration // by the clock of Charge
@@ -124,13 +125,14 @@ func (a *Account) Measure(now, betweenClock time.Duration, idleCores func() floa
 		return
 	}
 	approach := func(share *float64, to, intervals float64) { *share = min(max(*share+(to-*share)/intervals, Floor), 1) }
-	busy := 1 - float64(betweenClock-a.betweenClock)/float64(passed)
+	busy, worked := 1-float64(betweenClock-a.betweenClock)/float64(passed), float64(a.worked)/float64(passed)
 	approach(&a.between, 1-busy*(1+margin), roomIntervals)
 	if a.used(now) && a.between < 1 { // asking has a cost
-		approach(&a.beside, float64(a.worked)/float64(passed)+idleCores()-idleMargin, besideIntervals)
+		approach(&a.beside, worked+idleCores()-idleMargin, besideIntervals)
 	} else {
 		a.beside = 0
 	}
+	a.taken += (worked - a.taken) / besideIntervals
 	a.measuredAt, a.betweenClock, a.worked = now, betweenClock, 0
 }
 
@@ -149,6 +151,13 @@ func (a *Account) SetStoreLags(lags bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.storeLags = lags
+}
+
+// Taken returns the share that work has lately had.
+func (a *Account) Taken() float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.taken
 }
 
 // RoomInLog returns the share that entries leave of their own lane, which no other core can add to.

@@ -67,6 +67,18 @@ func TestWorkBesideEntriesLeavesOnlyTheMarginIdle(t *testing.T) {
 	}
 }
 
+func TestWorkGivesWayToACheckpointThatIsLate(t *testing.T) {
+	a := NewAccount(&limits.Default().Budget)
+	a.SetStoreLags(true)
+	a.Charge(time.Hour, Order, 0, 10*ms)
+	if room, _ := a.Room(time.Hour); room != Floor || a.DueAt(Order) < time.Hour+150*ms || a.DueAt(Relief) > time.Hour {
+		t.Errorf("the room is %.2f, an order waits for %v, and relief for %v", room, a.DueAt(Order)-time.Hour, a.DueAt(Relief)-time.Hour)
+	}
+	if a.SetStoreLags(false); a.Share(time.Hour) != 1 {
+		t.Errorf("afterwards the share is %.2f", a.Share(time.Hour))
+	}
+}
+
 func TestASenderThatIsLevelStillSpacesItsPages(t *testing.T) {
 	for _, c := range []struct {
 		share float64

@@ -8,7 +8,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-func TestALeaderSpendsIdleTimeOnEntriesUnlessAFollowerOrAMoveNeedsIt(t *testing.T) {
+func TestALeaderSpendsIdleTimeOnEntriesUnlessAFollowerNeedsIt(t *testing.T) {
 	scenario(t, calm(2, 5), func(s *simulation) {
 		services, g := s.deployOn(0, 0), s.groups[0]
 		for _, m := range except(g.members, g.leader()) {
@@ -38,8 +38,11 @@ func TestALeaderSpendsIdleTimeOnEntriesUnlessAFollowerOrAMoveNeedsIt(t *testing.
 		s.expect(cut > whole*5/4, "once it has caught up there are %d, and %d without idle time", cut, whole)
 
 		_, mend := s.moveShortOfFreeze(services[1])
-		defer mend()
 		moving := entries()
-		s.expect(moving < whole*9/8, "there are %d entries a second during a move, and %d without idle time", moving, whole)
+		s.expect(moving > whole*5/4, "there are %d entries a second during a move, and %d without idle time", moving, whole)
+		g.leader().hardware.Idle = 0
+		moving = entries()
+		s.expect(moving < whole*9/8, "there are %d once calls have taken the idle time, and %d without any", moving, whole)
+		mend()
 	})
 }
