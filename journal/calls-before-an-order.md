@@ -26,11 +26,25 @@ Local, in memory, at 1.3 times the rates, with two seeds. Before the order the m
 | a busy group starts up to a third as many tiny moves | 12, 8; 14, 8 | 30, 18 | 44, 27 | 7.7, 5.7 |
 | **that, and the gaps stay short** | 8, 8; 6, 6 | 20, 19 | 32, 36 | 7.4, 7.1 |
 
-The first change shows only in the freezes: the tiny moves' median fell from 3.7 and 2.7 ms to 2.6 and 1.8. It costs nothing while copies decide an order's length. The second nearly halves the median, and makes the order up to a fifth longer.
+The first change shows only in the freezes: the tiny moves' median fell from 3.7 and 2.7 ms to 2.6 and 1.8. With groups of 7 the first second's longest wait was 46 to 71 ms with it and 54 to 72 without, in four runs each, and the tiny moves lasted three times as long.
+So it was **taken out again,** in the commit after this page's. The second nearly halves the median, and makes the order up to a fifth longer.
 The leader counts the time that copies take as idle. That time includes waits for the disk, so it never takes more to be idle than was before the order. This bound was added after those runs.
 
 **Copies also give way while a checkpoint is late,** which is when the next is due before it has been written. No entry's wait shows that, until services sit out their turns for seconds. In `upheaval 9002` it held the share at its floor throughout, as meant.
 Its gain is not measured: that seed fails without its order, and with groups of one no checkpoint was late for long (stalls of 83 ms without it, and 74 with).
+
+## With groups of 7
+
+Quiet, with both changes, shortened, and not in turns with an earlier build. **No gain shows there.** Leaders are 70% busy before the order, so their gaps were hardly cut. No call was refused.
+
+| | the order, s | stall, ms | bystanders' p99 | where the longest wait went |
+|---|---|---|---|---|
+| `busy-order` | 17.6 | 1,196; 71 before the disk turned slow | 43× | flushes of 769 and 186 ms |
+| `draw upheaval 9004` | 21.2 | 160; 66 before that | 6.6× | flushes |
+| `draw upheaval 9005` | 9.3 | 86 | 2.4× | applying entries, for 44 ms |
+| `drain-tiny` | 5.8 | 54 | | |
+| `storm` | 5.2 | 1,437 | | the paused leader's successor, with a backlog |
+| `peak-freeze --control`, five moves | | 43; the control 24 | 1.0× | |
 
 ## Rejected
 

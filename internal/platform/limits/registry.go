@@ -83,8 +83,6 @@ type Registry struct {
 	RunningBytes DiskBytes `default:"32MiB" draw:"1B.."`
 	// MaxSlowdown is by how much that is divided at most, and for a group that has yet to name its budget.
 	MaxSlowdown Count `default:"20" draw:"1..64"`
-	// DrainSlowdown is that of a nearly idle group in a drain, in percent. Beyond it, the slowdown of tiny moves grows as its square.
-	DrainSlowdown Count `default:"400" draw:"1.."`
 	// MoveCostBytes take about as much work to copy as a move's messages and flushes do. They count when moves are ranked or slowed down.
 	MoveCostBytes DiskBytes `default:"128KiB" draw:"1B.."`
 	// HaltingAfter is how long a move may make no progress before it is no longer among those, and holds no large copy back.

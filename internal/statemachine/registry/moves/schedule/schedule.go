@@ -33,8 +33,6 @@ const (
 	hotLoad = 0.005
 	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
 	muchBetter = 4
-	// mostTinyFactor is how many times their group's slowdown that of tiny moves is at most.
-	mostTinyFactor = 3
 )
 
 // A Job is a move that has room, or waits for nothing else.
@@ -175,10 +173,6 @@ type room struct {
 func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
-	}
-	// A tiny move leaves its place after one wave, where a copy keeps it for ten, so the same room is many times the work in the log.
-	if classOf(l, j) == tiny {
-		slowdown = min(max(slowdown*slowdown/int64(l.DrainSlowdown.Use()), slowdown), mostTinyFactor*slowdown)
 	}
 	if l.RoomMoves.Reached(int(r.moves)) || r.moves > 0 && l.RoomBytes.Exceeded(r.bytes+j.toCopy()) {
 		return false
