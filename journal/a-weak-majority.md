@@ -23,6 +23,9 @@ The leader knows what no gateway can: that it is missing replicas, and that its 
 A gateway then refuses a share of the calls to that group, and of those whose handlers call it: none at a wait of 400 ms, and all at 800. A wait of 800 ms in its mailboxes is an overload at once.
 A group that has all its replicas does none of this, so floods and pauses are judged as before.
 
+The first version also refused calls to a group that was only slow to answer, as with flushes of 400 ms, where that helps nobody. So the first 256 KiB don't count unless calls wait in mailboxes too.
+It also refused quiet services as often as busy ones. Each gateway now lets in 20 calls a second to services that have no other under way, and have lately had none refused. The runs on real processes below are from before both rules.
+
 Sparing adds some 15 ms to each entry, and a hiccup can begin it. So it lasts for 2 s at first, and for 8 and then 32 if the holding comes back.
 
 ## Options
@@ -52,7 +55,7 @@ In the simulation a group of five lacks two, and its machines are 70% busy:
 
 | the third follower | before: refused; longest wait of the others | now |
 |---|---|---|
-| is four times as slow, for 12 s | 58%; 8.3 s | 62%; 2.5 s |
+| is four times as slow, for 12 s | 58%; 8.3 s | 62%; 1.8 to 3.2 s in twelve seeds |
 | takes 8 ms over each entry, for 8 s | 24%; 2.1 s | none; 0.24 s |
 | runs nothing for 6 s | none, so that 6 s of calls pile up | all but those of the first 0.8 s |
 
@@ -87,7 +90,7 @@ Three of seven were killed in three groups and the registry, for 25 s, during th
 - **A follower that is behind when it comes to be needed stops its group until it is level.** The calls of the first second wait for that. It may be 2 s behind, or twice as long as its last [delta](catching-up-by-a-delta.md) took, and it replays slowly.
   No delta can bring it further than a peer's last checkpoint, since nothing later can be verified without it. A peer could run its log again, and save the last verified state.
   By the times of a replay and of a delta that would have made about 5 s of those 7, and nothing of the 3 s on eight groups. It was not built.
-- The refusals for the log take no account of who asks for most.
+- Beyond those 20 calls, the refusals for the log take no account of who asks for most.
 - A call that reaches the group only by way of a further service is not refused for the log's backlog.
 - That follower may still be asked for a delta.
 

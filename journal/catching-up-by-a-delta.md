@@ -158,6 +158,16 @@ The next had groups of three on four cores of a crowded machine, and are one run
 | The same zone dies during the order, and returns after 100 ms | 572 ms | 3.0 s |
 | Four times: a follower returns, twice on an older disk, and 0.6 to 1 s later the whole group is killed | 7.2 s | |
 
+At `3222afff`, on the quiet machine again, shortened, one run each unless there are two figures. Every answer was right, and no call was refused.
+1.8 times the rate kept leaders only 77 to 79% busy, since their entries grow, so 90% was again not reached.
+
+| | longest wait | level after |
+|---|---|---|
+| `peak-faults` | 342 ms | 2.8 to 4.2 s |
+| at 1.8 times its rate | 447 ms | 2.9 to 6.2 s |
+| `lost-zone` | 330 ms at the kill, and 625 at the cut | 1.1 to 3.1 s |
+| Its zone dies during the order, and returns after 100 ms | 197, 438 ms | 1.0 to 4.9 s |
+
 ## What is left
 
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/pacing"
 	"meridian/internal/tracing/timeline"
@@ -10,7 +12,8 @@ import (
 // follower is no carrier, relay or helper. While it is strained, the gateways hear so, and refuse the excess (router/strain.go).
 type strain struct {
 	pacing.Strain
-	verified uint64 // the index at the last tick
+	verified     uint64        // the index at the last tick
+	backloggedAt time.Duration // when calls last waited in mailboxes
 }
 
 // reviewStrain is called at each tick.
@@ -19,10 +22,16 @@ func (l *leader) reviewStrain() {
 	verified, obstacle := r.state.verification.verified.index, l.proposer.obstacle(r.log.Last(), r.node.Commit())
 	unverified, held := r.log.Bytes(verified), obstacle == timeline.AwaitFollowers || obstacle == timeline.AwaitCommit
 	s.Tick(r.lacksReplicas() && r.cfg.Self.Group != grid.Registry, held, max(0, r.log.Bytes(max(s.verified, l.first))-unverified))
-	r.node.SetSparing(s.Sparing())
+	if r.node.SetSparing(s.Sparing()); l.proposer.backlogged {
+		s.backloggedAt = r.world.Elapsed()
+	}
 	if s.verified = verified; s.Strained() {
 		r.cfg.Event("strained")
-		r.sendToGateway(grid.EveryGateway, grid.StrainFrame(s.Wait(unverified+int64(l.queue.bytes), r.tickInterval())))
+		backlog := unverified + int64(l.queue.bytes)
+		if s.backloggedAt == 0 || r.limits.DelayWindow.Reached(r.world.Elapsed() - s.backloggedAt) {
+			backlog = max(0, backlog-int64(r.limits.SlightBytes.Use()))
+		}
+		r.sendToGateway(grid.EveryGateway, grid.StrainFrame(s.Wait(backlog, r.tickInterval())))
 	}
 }
 

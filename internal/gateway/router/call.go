@@ -276,7 +276,7 @@ func (t *tracker) send(c *call) {
 	} else if c.behindHole {
 		attempt.Avoid = grid.AllGroups // so that it gets its gap at once, like the attempt before
 	} else if refusable {
-		attempt.Avoid, attempt.Shun = t.admitter.avoided(s.groupQueue.tenant), t.admitter.strains.shunnedFrom(g.id)
+		attempt.Avoid, attempt.Shun = t.admitter.avoided(s.groupQueue.tenant), t.admitter.strains.shunnedFrom(s, t.now)
 	}
 	c.avoided, c.acksAll = attempt.Avoid != 0, attempt.Received >= c.number-1
 	if c.takenAt != 0 {

@@ -49,7 +49,7 @@ func (t *tracker) overloaded(s *service, in *Call, old bool) (excess time.Durati
 	if s.group == nil || t.links.down(s.group) {
 		return 0, false
 	}
-	if strain := t.admitter.strains.of(s.group.id); !old && strain.shuns() {
+	if strain := t.admitter.strains.of(s.group.id); strain != nil && !old && strain.shuns(s.work == 0 && s.unrefused(t.now)) {
 		return t.limits.DelayTolerance.Get(), true
 	}
 	if !s.window.Limited() {

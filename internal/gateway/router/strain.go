@@ -12,7 +12,8 @@ import (
 //
 //   - A queue in mailboxes is an overload as soon as its wait is twice the tolerance.
 //   - The queue for its log is in order of arrival, and no mailbox shows it. So a share of all calls that lead to the group is refused,
-//     which rises from none at the tolerance to all at twice that, as in RED (Floyd and Jacobson, 1993).
+//     which rises from none at the tolerance to all at twice that, as in RED (Floyd and Jacobson, 1993). A few calls to quiet services
+//     are let in all the same, so that the neighbours of some busy ones are served.
 //
 // See journal/a-weak-majority.md.
 
@@ -23,6 +24,7 @@ type strain struct {
 	wait    time.Duration
 	share   float64 // of the calls that lead there, to refuse
 	owed    float64 // refusals, so that they are evenly spread
+	spared  int     // how many such calls may now be let in. Each word of the leader's adds one
 }
 
 // strains has one for each group that is strained.
@@ -45,10 +47,10 @@ func (s *strains) of(group grid.GroupID) *strain {
 func (a *admitter) noteStrain(group grid.GroupID, now, wait time.Duration) {
 	s := a.strains.of(group)
 	if s == nil {
-		s = &strain{group: group}
+		s = &strain{group: group, spared: a.limits.SparedCalls.Get()}
 		a.strains.all = append(a.strains.all, s)
 	}
-	s.heardAt, s.wait = now, wait
+	s.heardAt, s.wait, s.spared = now, wait, a.limits.SparedCalls.Clamp(s.spared+1)
 	if s.share = min(max(float64(wait)/float64(a.limits.DelayTolerance.Get())-1, 0), 1); s.share > 0 {
 		a.strains.shedding.Add(group)
 	}
@@ -79,23 +81,28 @@ func (s *strain) logWait() time.Duration {
 	return s.wait
 }
 
-// shuns reports whether the next call is to be refused if it leads to the group.
-func (s *strain) shuns() bool {
-	if s == nil {
-		return false
-	}
+// shuns reports whether the next call is to be refused if it leads to the group. Quiet says that its service is.
+func (s *strain) shuns(quiet bool) bool {
 	if s.owed += s.share; s.owed < 1 {
 		return false
 	}
-	s.owed--
+	if s.owed--; quiet && s.spared > 0 {
+		s.spared--
+		return false
+	}
 	return true
 }
 
-// shunnedFrom returns the grid.ClientCall.Shun of the next attempt at a group's service, which is valid until the one after.
-func (s *strains) shunnedFrom(own grid.GroupID) grid.GroupList {
+// unrefused is true of a service that has lately had no call refused. If it has no other under way either, it is quiet.
+func (s *service) unrefused(now time.Duration) bool {
+	return now >= s.floodsUntil && (s.refused.total == 0 || now-s.refused.second >= 2*time.Second)
+}
+
+// shunnedFrom returns the grid.ClientCall.Shun of the next attempt at a service, which is valid until the one after.
+func (s *strains) shunnedFrom(from *service, now time.Duration) grid.GroupList {
 	s.shunned = s.shunned[:0]
 	for _, g := range s.all {
-		if g.group != own && g.shuns() {
+		if g.group != from.group.id && g.shuns(from.work <= 1 && from.unrefused(now)) {
 			s.shunned.Add(g.group)
 		}
 	}

@@ -24,6 +24,9 @@ type Replica struct {
 	// MaxUnverifiedInBacklog is how many of those may be committed while calls wait in mailboxes. It is to a majority what MaxUnapplied
 	// is to the leader: followers that also serve copies are the slower ones, and a move's messages would queue behind their entries.
 	MaxUnverifiedInBacklog Entries `default:"4" draw:"3.."`
+	// SlightBytes is how much may wait for a strained group's log without counting, while no call waits in a mailbox. A group that is only
+	// slow to answer gains nothing from refusals.
+	SlightBytes Bytes `default:"256KiB" draw:"1B.."`
 	// MinGap is the least time between entries while inputs overlap.
 	MinGap Duration `default:"500us" draw:"1us..5ms"`
 	// MaxGap is the most.

@@ -85,14 +85,17 @@ func (s *simulation) needSlowFollower(length, work time.Duration, hinder func(*m
 func TestAGroupThatNeedsASlowFollowerRefusesWhatItCannotDo(t *testing.T) {
 	scenario(t, calm(3, 5), func(s *simulation) {
 		w := s.needSlowFollower(12*time.Second, weakCallGap*7/10, func(m *member) { m.hardware.Pace = 4 })
-		s.expect(w.longestFrom(0) < 3*time.Second, "a call waited for %v", w.longestFrom(0))
+		first, later := w.longestFrom(0), w.longestFrom(len(w.waits)/2)
+		s.expect(first < 4*time.Second && later < 2500*time.Millisecond, "a call waited for %v, and one of the later half for %v", first, later)
 		s.expect(w.refused < w.calls*7/10, "%d of %d calls were refused", w.refused, w.calls)
 	})
 }
 
 // The calls of the first second have to wait for that follower.
 func TestNoBacklogGathersWhileAGroupWaitsForAFollower(t *testing.T) {
-	scenario(t, calm(3, 5), func(s *simulation) {
+	shape := calm(3, 5)
+	shape.limits = func(l *limits.Set) { l.Replica.SlightBytes.Set(l.Replica.SlightBytes.Get() / 100) } // a busy group has a hundred times these calls
+	scenario(t, shape, func(s *simulation) {
 		w := s.needSlowFollower(6*time.Second, 0, func(m *member) { m.hardware.Hung = []string{"machine"} })
 		s.expect(time.Duration(len(w.waits))*weakCallGap < 1200*time.Millisecond, "%d calls were let in", len(w.waits))
 	})
@@ -128,5 +131,46 @@ func TestAFollowerThatSetsItsGroupsPaceCarriesNothing(t *testing.T) {
 		g.expect(parcels == 0, "it has been sent %d frames of parcels", parcels)
 		slow.hardware.Floor[world.Compute] = 0
 		g.restart(away)
+	})
+}
+
+func TestAGroupThatLacksAReplicaAndIsOnlySlowToAnswerRefusesNothing(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 0, 0, 0), s.groups[0]
+		defer s.killOne(s.follower(g))()
+		for _, m := range g.members {
+			m.hardware.Floor[world.Sync] = 400 * time.Millisecond
+		}
+		for end := s.Now() + 6*time.Second; s.Now() < end; s.pass(20 * time.Millisecond) {
+			from := s.newSession(pick(s.Rand, services...))
+			from.patience = time.Minute
+			s.perform(from, testservice.Task{})
+		}
+		s.awaitCalls()
+		s.expectEvent("strained")
+		s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
+		for _, m := range g.members {
+			m.hardware.Floor[world.Sync] = 0
+		}
+	})
+}
+
+// D55.
+func TestAQuietServiceIsServedBesideOneThatFillsAStrainedGroupsLog(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 0), s.groups[0]
+		followers := except(g.members, g.leader())
+		from := s.newSession(services[1])
+		from.patience = time.Minute
+		s.outcomeOf(s.perform(from, testservice.Task{})) // so that its route is known
+		defer s.killOne(followers[0])()
+		followers[1].hardware.Hung = []string{"machine"}
+		s.After(3*time.Second, func() { followers[1].hardware.Hung = nil })
+		for end := s.Now() + 2*time.Second; s.Now() < end; s.pass(20 * time.Millisecond) {
+			s.ask(services[0], largeCall(16<<10))
+		}
+		s.expect(s.reached["gateway said overloaded"] > 0, "no call has been refused")
+		quiet := s.perform(from, testservice.Task{})
+		s.expect(s.outcomeOf(quiet).status == grid.Replied && quiet.attempts == 1, "it took %d attempts", quiet.attempts)
 	})
 }
