@@ -168,6 +168,8 @@ At `3222afff`, on the quiet machine again, shortened, one run each unless there 
 | `lost-zone` | 330 ms at the kill, and 625 at the cut | 1.1 to 3.1 s |
 | Its zone dies during the order, and returns after 100 ms | 197, 438 ms | 1.0 to 4.9 s |
 
+Builds shortly before `a518d950` gave `lost-zone` 507, 661 and 582 ms, and `sick-leader` 246 to 353. The last of each was on a noisy host.
+
 ## What is left
 
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.

@@ -28,7 +28,7 @@ func (l *leader) reviewStrain() {
 	if s.verified = verified; s.Strained() {
 		r.cfg.Event("strained")
 		backlog := unverified + int64(l.queue.bytes)
-		if s.backloggedAt == 0 || r.limits.DelayWindow.Reached(r.world.Elapsed() - s.backloggedAt) {
+		if s.backloggedAt == 0 || r.limits.DelayWindow.Reached(r.world.Elapsed()-s.backloggedAt) {
 			backlog = max(0, backlog-int64(r.limits.SlightBytes.Use()))
 		}
 		r.sendToGateway(grid.EveryGateway, grid.StrainFrame(s.Wait(backlog, r.tickInterval())))
