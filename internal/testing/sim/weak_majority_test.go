@@ -7,6 +7,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -172,5 +173,25 @@ func TestAQuietServiceIsServedBesideOneThatFillsAStrainedGroupsLog(t *testing.T)
 		s.expect(s.reached["gateway said overloaded"] > 0, "no call has been refused")
 		quiet := s.perform(from, testservice.Task{})
 		s.expect(s.outcomeOf(quiet).status == grid.Replied && quiet.attempts == 1, "it took %d attempts", quiet.attempts)
+	})
+}
+
+// It is under 2 s behind, so it has asked for no delta, and it runs entries at a quarter of the pace at which they were made.
+func TestAFollowerThatIsBehindWhenItIsNeededCostsUnderTwoSeconds(t *testing.T) {
+	if knownbug.Open(t, "S2751", `a call waited .* for that follower`) {
+		return
+	}
+	scenario(t, deltaShape(1, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 0), s.groups[0]
+		stop := s.keepFull(g, services[0])
+		followers := except(g.members, g.leader())
+		followers[0].hardware.Floor[world.Compute] = 4 * entryTime
+		s.pass(2 * time.Second)
+		stop()
+		defer s.killOne(followers[1])()
+		defer s.killOne(followers[2])()
+		waited := s.outcomeOf(s.ask(services[1], testservice.Task{})).waited
+		followers[0].hardware.Floor[world.Compute] = 0
+		s.expect(waited < 2*time.Second, "a call waited %v for that follower", waited)
 	})
 }
