@@ -23,7 +23,7 @@ var fixed = map[string]string{
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations consensus.need consensus.noteWord host.maxFactor host.recordKinds moves.View moves.Advance replica.link replica.onLost replica.due replica.gatherObservations
-		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond transfer.timeFor`,
+		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond router.unrefused transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear replica.maxGateways transfer.maxPageBytes transfer.maxPages transfer.maxInboxFrames transfer.slots transfer.pullersNonce catchup.maxPageBytes catchup.maxPages`,
 	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
