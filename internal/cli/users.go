@@ -15,6 +15,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/identity/token"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/textfile"
 )
 
 func userKeyCommand() *cobra.Command {
@@ -72,8 +73,10 @@ func readKeyFile(path string) ([]byte, error) {
 	text, err := io.ReadAll(io.LimitReader(file, token.MaxUserKeyBytes+1))
 	if len(text) > token.MaxUserKeyBytes {
 		return nil, fmt.Errorf("%s is no key: it has over %d bytes", path, token.MaxUserKeyBytes)
+	} else if err != nil {
+		return nil, err
 	}
-	return text, err
+	return textfile.Decode(text)
 }
 
 // publicHalf reads a public key, or a private one.
