@@ -39,6 +39,8 @@ It is one more cause in the one rule of `handover`. Replayed on the records of t
 **Its gain in waits is not measured.** In the third run it was on and off for 30 s in turn, but those hosts were quiet, and the medians were the same: 39 to 43 ms. It made three hand-overs under the traffic.
 The longest waits of their seconds were 115, 105 and 146 ms, and those of the seconds before them 103, 118 and 119. So they are cheap. No run has had 47 peers, which must all find the new leader.
 
+At first a follower that had just started offered a host with no stolen time, and was given the lead. A model that tested rollouts, and had written none of the code, saw that. Now it must have measured for 2 s.
+
 A leader with many peers also passes over [carriers](packets-of-a-leader.md#carriers) on such hosts, from half of that difference. A call passes as many carriers as leaders, and they were chosen by whether they lag a whole tick.
 That is kept by reasoning, and shown only in the simulation.
 

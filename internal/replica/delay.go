@@ -165,10 +165,13 @@ func (d *delays) offer(tick time.Duration) *control.Delay {
 	now := d.report()
 	now.CpuNanos = max(now.CpuNanos, int64(d.denial.Latest), int64(wakeUps*(d.world.Elapsed()-d.tickedAt-tick)))
 	network, _ := d.majorityRoundTrip() // its mean is too low until pings have gone on for a whole window
+	var host int64
+	if d.cpus.Settled() {
+		host = max(1, now.HostNanos, int64(handover.HostDelay(d.cpus.Stolen)), int64(d.usual[handover.Host]))
+	}
 	return &control.Delay{
 		CpuNanos: max(now.CpuNanos, int64(d.usual[handover.CPU])), DiskNanos: max(now.DiskNanos, int64(d.usual[handover.Disk])), NetworkNanos: int64(network),
-		HostNanos: max(now.HostNanos, int64(handover.HostDelay(d.cpus.Stolen)), int64(d.usual[handover.Host])),
-		BusyNanos: int64(d.busyTime()), CheckpointNanos: int64(d.store.checkpointTime(d.world.Elapsed())),
+		HostNanos: host, BusyNanos: int64(d.busyTime()), CheckpointNanos: int64(d.store.checkpointTime(d.world.Elapsed())),
 	}
 }
 

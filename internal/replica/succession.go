@@ -147,7 +147,8 @@ func (l *leader) compareDelays(v *handover.View) {
 			continue
 		}
 		p.delay[handover.Apply], p.delay[handover.Store] = l.queueAt(i, own[handover.Apply]), l.storeWaitAt(i, own)
-		if overloaded { // its late ticks may be the load's doing, and a follower's are on time only until it leads
+		p.delay[handover.Host] = cmp.Or(p.delay[handover.Host], own[handover.Host]) // one that can't tell yet is no better
+		if overloaded {                                                             // its late ticks may be the load's doing, and a follower's are on time only until it leads
 			p.delay[handover.CPU] = max(p.delay[handover.CPU], l.queueAt(i, own[handover.CPU]))
 		}
 		for c, wait := range r.delays.burdenOfLeading() {

@@ -4227,7 +4227,7 @@ type Delay struct {
 	NetworkNanos    int64                  `protobuf:"varint,3,opt,name=network_nanos,json=networkNanos,proto3" json:"network_nanos,omitempty"`            // 0 unless a majority has lately answered its pings
 	BusyNanos       int64                  `protobuf:"varint,550,opt,name=busy_nanos,json=busyNanos,proto3" json:"busy_nanos,omitempty"`                   // for how much of the last window it has had entries to run
 	CheckpointNanos int64                  `protobuf:"varint,551,opt,name=checkpoint_nanos,json=checkpointNanos,proto3" json:"checkpoint_nanos,omitempty"` // how long its store takes for a full checkpoint, or 0
-	HostNanos       int64                  `protobuf:"varint,552,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
+	HostNanos       int64                  `protobuf:"varint,552,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`                   // in an answer to a ping, 0 unless it has been measured
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

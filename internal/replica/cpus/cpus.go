@@ -27,7 +27,11 @@ type Meter struct {
 
 	readAt time.Duration // 0 if there is no reading
 	totals world.CPUs
+	age    time.Duration // of its first reading, at the last
 }
+
+// Settled reports whether it has read for long enough. Until then its averages are too low.
+func (m *Meter) Settled() bool { return m.age >= 2*stolenMemory }
 
 // Tick calls read now and then while the replica has entries to run. An idle one reads nothing, and forgets.
 func (m *Meter) Tick(now time.Duration, working bool, read func() world.CPUs) {
@@ -38,6 +42,7 @@ func (m *Meter) Tick(now time.Duration, working bool, read func() world.CPUs) {
 	case working && passed >= interval:
 		totals := read()
 		if t := totals.Since(m.totals); m.readAt != 0 {
+			m.age += passed
 			m.Idle += (float64(t.Idle)/float64(t.Idle+t.Used+t.Stolen+1) - m.Idle) * min(float64(passed)/float64(idleMemory), 1)
 			m.Stolen += (float64(t.Stolen)/(float64(t.Stolen+t.Used)+leastUse*float64(passed)) - m.Stolen) * min(float64(passed)/float64(stolenMemory), 1)
 		}

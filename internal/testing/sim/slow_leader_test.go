@@ -136,6 +136,20 @@ func TestALeaderOnACrowdedHostStaysUnlessThatLastsAndAFollowersIsFarBetter(t *te
 	})
 }
 
+func TestAFollowerThatHasJustStartedIsNotTakenToHaveAQuietHost(t *testing.T) {
+	busyGroup(t, 3, func(s *simulation, g *group, _ *service) {
+		for _, m := range g.members {
+			m.hardware.Steal = 0.6
+		}
+		s.pass(10 * time.Second)
+		restart := s.killOne(except(g.members, g.leader())[0])
+		s.pass(100 * time.Millisecond)
+		restart()
+		s.pass(10 * time.Second)
+		s.expect(s.handOvers() == 0, "the lead was handed over %d times", s.handOvers())
+	})
+}
+
 func TestTheLeadDoesNotGoRoundIfWhoeverLeadsIsThrottled(t *testing.T) {
 	busyGroup(t, 5, func(s *simulation, g *group, _ *service) {
 		for range 500 {
