@@ -25,6 +25,8 @@ type Receiver struct {
 	Spurned func()
 	// Installed is told the index of each checkpoint that has reached the disk.
 	Installed func(index uint64)
+	// Kept is told how each of a keeper's deltas has ended.
+	Kept func(Result)
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
@@ -46,6 +48,7 @@ type Receiver struct {
 	restUntil time.Duration
 
 	fetching *fetching
+	keeping  *keeping
 }
 
 type stage uint8
@@ -61,7 +64,7 @@ const (
 func (r *Receiver) Seek(ask Ask) {
 	now := r.World.Elapsed()
 	history, err := r.Store.History()
-	if r.stage > asking || now < r.restUntil || err != nil || r.Store.Pinned() { // a backup or a peer would lose what it is reading
+	if r.stage > asking || now < r.restUntil || err != nil || r.keeping == nil && r.Store.Pinned() { // a backup or a peer would lose what it is reading
 		return
 	}
 	if r.Limits.Patience.Reached(now - r.soughtAt) {
@@ -81,6 +84,9 @@ func (r *Receiver) Seek(ask Ask) {
 }
 
 func (r *Receiver) node() grid.NodeID {
+	if r.keeping != nil {
+		return grid.NodeID{Group: r.Self.Group, Index: uint16(r.keeping.upstream)}
+	}
 	return grid.NodeID{Group: r.Self.Group, Index: uint16((int(r.Self.Index) + 1 + r.peer%(r.Replicas-1)) % r.Replicas)}
 }
 
@@ -104,7 +110,9 @@ func (r *Receiver) end() {
 
 // turn asks the next peer. Once all have refused, it asks them again for a sample, and then rests.
 func (r *Receiver) turn() {
-	r.end()
+	if r.end(); r.keeping != nil {
+		return
+	}
 	r.peer++
 	switch r.refusals++; {
 	case r.refusals < r.Replicas-1:
@@ -154,6 +162,10 @@ func (r *Receiver) consider(offer Offer) {
 	r.stage, r.refusals, r.sampled, r.heardAt = offered, 0, false, r.World.Elapsed()
 	peer, stay := r.node(), frame(kindStay, r.nonce)
 	offer.Hold = func() { r.World.Send(peer, grid.Urgent, stay) }
+	if r.keeping != nil {
+		r.keep(offer)
+		return
+	}
 	r.Offered(offer)
 }
 
