@@ -8,7 +8,6 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica/roles"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -286,9 +285,6 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 		a.stock()
 		a.write(checkpoint, m, saved)
 		a.run()
-	}
-	if roles.Tables && a.leader == nil && a.r.keepers.downstream.Load() != 0 {
-		checkpoint.Head, checkpoint.Ship = []byte{byte(grid.FrameRoles), frameTables}, a.r.shipTables
 	}
 	keepFinals := a.keepFinals(checkpoint.Index())
 	a.r.delays.store.begin(a.r.world.Elapsed(), float64(a.writingBytes)/float64(max(1, a.dirtyLimit())))

@@ -56,9 +56,6 @@ func newDeltas(r *Replica) *deltas {
 	d.receiver = &catchup.Receiver{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, Store: r.store, World: r.world, Lane: r.pull, Limits: l, PageBytes: r.cfg.PageBytes,
 		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event,
-		Kept: func(result catchup.Result) {
-			r.cfg.Log.Info("X delta", "kib", result.Bytes>>10, "whole", result.Whole, "error", result.Err)
-		},
 		Spurned:   func() { r.control.Do(func() { d.stuck.spurned = true }) },
 		Installed: func(index uint64) { r.control.Do(func() { d.onInstalled(index) }) },
 	}
@@ -241,11 +238,6 @@ func (d *deltas) receive(from grid.NodeID, frame []byte) {
 // onAsk gathers the sender's facts from the control lane and then the machine lane.
 func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 	r, a, s := d.r, d.r.applier, &d.r.state
-	if k := &r.keepers; ask.Keeps && k.keeping && k.facts.Index != 0 {
-		facts := k.facts
-		d.sender.Lane.Do(func() { d.sender.Asked(from, m, facts) })
-		return
-	}
 	isAhead := s.applied >= max(ask.AtLeast, ask.Stable) && s.now.Sub(ask.Now) >= ask.Lag
 	if !d.mayTakePart() || !r.fit() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
 		d.sender.Refuse(from, m)

@@ -96,12 +96,11 @@ func (l *leader) tick() {
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.proposer.tick()
-	l.dealRoles()
 	if l.blocked() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
 		r.cfg.Event("entry taken back for lack of disk space")
 		r.node.StepDown()
-	} else if r.keepers.ownUpTo == 0 {
+	} else {
 		l.reviewLead()
 	}
 }

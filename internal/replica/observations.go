@@ -72,7 +72,6 @@ func (r *Replica) sendOwnStatus() {
 	s.VerifiedBytes = r.verifier.BytesRead()
 	r.tellRoom(s)
 	r.noteDone(s)
-	r.keepers.amend(s)
 	if r.leader != nil {
 		r.leader.observations.take(int(r.cfg.Self.Index), s)
 	} else {
@@ -162,7 +161,6 @@ func (f *observations) take(from int, s *control.ReplicaStatus) {
 		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
 	}
 	sortMoves(s)
-	f.standIn(from, s)
 	f.statuses[from] = s
 	f.takeClocks(from, s)
 	f.reviewSoon()

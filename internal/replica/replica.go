@@ -59,8 +59,6 @@ type Replica struct {
 	hashes   recentHashes
 	stable   stableIndex
 
-	leaderIndex atomic.Uint32
-
 	// These belong to the control lane.
 	node        *consensus.Node
 	flushes     lastLane
@@ -69,7 +67,6 @@ type Replica struct {
 	gateways    map[uint16]gateway // by index
 	state       state
 	switchover  switchover
-	keepers     keepers
 	known       grid.Leadership
 	lastLedTerm uint64
 	preference  handover.Preference
@@ -283,8 +280,6 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		r.node.ReceiveBackfill(int(from.Index), content)
 	case kind == grid.FrameStatus && fromPeer:
 		r.onStatus(int(from.Index), content)
-	case kind == grid.FrameRoles && fromPeer:
-		r.onRoles(int(from.Index), content)
 	case kind == grid.FrameHash && fromPeer:
 		r.onHashFrame(from.Index, content)
 	case kind == grid.FrameParcels:
@@ -324,7 +319,6 @@ func (r *Replica) Lost(peer grid.NodeID) {
 	r.control.Do(func() {
 		if peer.Group == r.cfg.Self.Group {
 			r.node.Lost(int(peer.Index))
-			r.lostRunner(int(peer.Index))
 		} else if r.leader != nil && peer.Group <= grid.Registry {
 			r.leader.streamSender.onLost(peer)
 		} else if peer.Group == grid.Gateways {
@@ -372,8 +366,6 @@ func (r *Replica) followLeadership() {
 		return
 	}
 	r.known = now
-	r.leaderIndex.Store(uint32(now.Index))
-	r.keepers.voice.Store(false)
 	if r.leader != nil {
 		r.leader.reads.abandon()
 		r.leader = nil
@@ -408,10 +400,8 @@ func (r *Replica) needCheckpoint(index uint64) {
 // onProgress takes the machine lane's report.
 func (r *Replica) onProgress(p progress) {
 	s := &r.state
-	if own := r.keepers.ownUpTo; p.generation != s.generation || own != 0 && s.executed >= own && !p.voiced {
+	if p.generation != s.generation {
 		return
-	} else if own != 0 && !p.voiced {
-		defer r.takeVoiced()
 	}
 	news := s.restoring || p.tasks != nil && (r.leader != nil || p.tasks.IsNewsAfter(&s.tasks))
 	if s.restoring {
@@ -444,7 +434,6 @@ func (r *Replica) onProgress(p progress) {
 		s.executed = p.index
 		r.tellHash(p.entryHash)
 	}
-	r.noteResumed()
 	if r.takeResults(); news {
 		r.sendOwnStatus()
 	}
@@ -502,7 +491,6 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
-	r.tickKeepers()
 	r.deltas.tick()
 	r.seekHashes()
 	r.limitWaitForCommit()

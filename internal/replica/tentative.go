@@ -96,11 +96,6 @@ func (r *Replica) feed() {
 	if s.fed < r.log.Last() && r.mayRunAhead(commit) {
 		last = r.log.Last()
 	}
-	if r.keepers.ownUpTo != 0 {
-		s.fed = max(s.fed, last)
-		s.fedTerm, _ = r.log.Term(s.fed)
-		r.noteCommit(commit)
-	}
 	for s.fed < last && s.fed-s.executed < 2*batch.Get() {
 		wanted := batch.Clamp(last - s.fed)
 		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())

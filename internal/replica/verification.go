@@ -153,13 +153,10 @@ func (g *verification) advance(m entryHash) {
 
 // countHashes follows every new hash, ours or a peer's.
 func (r *Replica) countHashes() {
-	g, majority := &r.state.verification, r.witnesses()
+	g, majority := &r.state.verification, grid.Majority(r.cfg.Replicas)
 	peers := g.peers[:r.cfg.Replicas]
 	agreed := make([]uint64, 0, grid.MaxReplicas)
 	peers[r.cfg.Self.Index].agreed, g.uncounted = r.state.applied, false
-	if own := r.keepers.ownUpTo; own != 0 { // later hashes are the voice's
-		peers[r.cfg.Self.Index].agreed = min(own, r.state.applied)
-	}
 	for i := range peers {
 		p := &peers[i]
 		for len(p.ahead) > 0 && p.ahead[0].Index <= r.state.applied {

@@ -91,9 +91,6 @@ const (
 	FramePass                            // inside a group: asks a follower for pages of a move, which it fetches once for all
 )
 
-// FrameRoles passes inside a group: see replica/keepers.go.
-const FrameRoles FrameKind = 30
-
 // FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.
 const FrameUpgrade FrameKind = 255
 

@@ -69,7 +69,7 @@ func (m Message) Ask() (Ask, bool) {
 	r := wire.Read(m.body)
 	a := Ask{
 		Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), Stable: r.Uint(),
-		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(), Keeps: r.Bool(),
+		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(),
 	}
 	return a, m.kind == kindAsk && r.Err() == nil
 }
@@ -98,7 +98,6 @@ type Ask struct {
 	AtLeast    uint64        // the lowest index that is of use
 	Stable     uint64        // a peer that has yet to reach this is behind too
 	WholeBytes int64         // the most that it would fetch of services that are sent whole, for want of a history
-	Keeps      bool          // it waits for the sender's next checkpoint, and asks for none
 
 	oldest, saved uint64 // the ends of its store's history
 	sampled       bool   // no peer has such a history, so it will judge a larger state by its sample
@@ -106,7 +105,7 @@ type Ask struct {
 
 func (a Ask) encode() []byte {
 	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.Stable), a.oldest), a.saved)
-	return wire.Bool(wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled), a.Keeps)
+	return wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled)
 }
 
 // commonStart returns the last checkpoint of a sender's history that lies within a receiver's, or 0.

@@ -69,11 +69,7 @@ func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) 
 		f.finish(cmp.Or(r.Store.Rewind(), ErrLost))
 		return
 	}
-	begin := r.Store.Install
-	if k := r.keeping; k != nil && k.last != nil {
-		begin = k.last.Again
-	}
-	f.take(offer, r.heardAt, begin)
+	f.take(offer, r.heardAt, r.Store.Install)
 	f.watch()
 }
 
@@ -194,10 +190,7 @@ func (f *fetching) land() {
 	f.checkAudit()
 	f.Installed(f.offer.Index)
 	f.result.Rounds, f.heardAt = f.result.Rounds+1, f.World.Elapsed()
-	if f.keeping != nil {
-		f.keeping.last = f.install
-	}
-	if f.keeping != nil || f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
+	if f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
 		f.finish(nil)
 		return
 	}

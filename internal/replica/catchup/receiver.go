@@ -25,8 +25,6 @@ type Receiver struct {
 	Spurned func()
 	// Installed is told the index of each checkpoint that has reached the disk.
 	Installed func(index uint64)
-	// Kept is told how each of a keeper's deltas has ended.
-	Kept func(Result)
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
@@ -48,7 +46,6 @@ type Receiver struct {
 	restUntil time.Duration
 
 	fetching *fetching
-	keeping  *keeping
 }
 
 type stage uint8
@@ -64,7 +61,7 @@ const (
 func (r *Receiver) Seek(ask Ask) {
 	now := r.World.Elapsed()
 	history, err := r.Store.History()
-	if r.stage > asking || now < r.restUntil || err != nil || r.keeping == nil && r.Store.Pinned() { // a backup or a peer would lose what it is reading
+	if r.stage > asking || now < r.restUntil || err != nil || r.Store.Pinned() { // a backup or a peer would lose what it is reading
 		return
 	}
 	if r.Limits.Patience.Reached(now - r.soughtAt) {
@@ -84,9 +81,6 @@ func (r *Receiver) Seek(ask Ask) {
 }
 
 func (r *Receiver) node() grid.NodeID {
-	if r.keeping != nil {
-		return grid.NodeID{Group: r.Self.Group, Index: uint16(r.keeping.upstream)}
-	}
 	return grid.NodeID{Group: r.Self.Group, Index: uint16((int(r.Self.Index) + 1 + r.peer%(r.Replicas-1)) % r.Replicas)}
 }
 
@@ -110,9 +104,7 @@ func (r *Receiver) end() {
 
 // turn asks the next peer. Once all have refused, it asks them again for a sample, and then rests.
 func (r *Receiver) turn() {
-	if r.end(); r.keeping != nil {
-		return
-	}
+	r.end()
 	r.peer++
 	switch r.refusals++; {
 	case r.refusals < r.Replicas-1:
@@ -162,10 +154,6 @@ func (r *Receiver) consider(offer Offer) {
 	r.stage, r.refusals, r.sampled, r.heardAt = offered, 0, false, r.World.Elapsed()
 	peer, stay := r.node(), frame(kindStay, r.nonce)
 	offer.Hold = func() { r.World.Send(peer, grid.Urgent, stay) }
-	if r.keeping != nil {
-		r.keep(offer)
-		return
-	}
 	r.Offered(offer)
 }
 

@@ -42,7 +42,6 @@ type Sender struct {
 type session struct {
 	peer    grid.NodeID
 	nonce   uint64
-	keeps   bool
 	heardAt time.Duration
 	heldAt  time.Duration // when the checkpoint last was not waiting to be verified
 	wanted  uint64        // the lowest index of the checkpoint
@@ -101,11 +100,7 @@ func (s *Sender) worthSending(m Message, facts Facts) bool {
 
 func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
 	s.session = &session{peer: from, nonce: m.nonce, wanted: facts.Index, heldAt: s.World.Elapsed(), release: s.Store.KeepHistory()}
-	if ask, _ := m.Ask(); ask.Keeps {
-		s.session.wanted, s.session.keeps = ask.AtLeast, true
-	} else {
-		s.NeedCheckpoint(facts.Index)
-	}
+	s.NeedCheckpoint(facts.Index)
 	s.expireLater(s.session)
 }
 
@@ -181,9 +176,7 @@ func (s *Sender) sendPage(c *session, f fetch) {
 	if s.session != c || c.fetch != f.number {
 		return
 	}
-	if !c.keeps {
-		world.Hurry(s.World) // its group has no slack until the peer is level
-	}
+	world.Hurry(s.World) // its group has no slack until the peer is level
 	read, err := c.read(f)
 	if err != nil {
 		s.Refuse(c.peer, Message{nonce: c.nonce})

@@ -57,9 +57,6 @@ type Server struct {
 	lentAt    atomic.Int64
 	inbox     inbox
 
-	// Keeping says that the replica runs no entries, and so offers nothing.
-	Keeping atomic.Bool
-
 	// On Lane:
 	cursors  map[reader]cursor
 	pagers   map[uint64]*pager // by their windows' nonces
@@ -108,9 +105,7 @@ func (s *Server) answer(from grid.NodeID, f fetch) {
 		s.answerProbe(from, f)
 	case f.move != 0:
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
-			if s.Keeping.Load() {
-				return page{verdict: busy}
-			} else if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
+			if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
 				return s.serveKept(f, shelf)
 			} else if shelf.Sealed[f.move] != nil && from.Group == s.Self.Group {
 				return s.serveSealed(f, shelf)

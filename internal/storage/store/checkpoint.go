@@ -22,10 +22,6 @@ const (
 
 // A Checkpoint is the store as it was at one log index, on its way to the disk.
 type Checkpoint struct {
-	// Ship, if set, is given Head and the tables: see shipping.go.
-	Ship func(frame []byte)
-	Head []byte
-
 	store   *Store
 	era     uint64
 	index   uint64
@@ -187,9 +183,6 @@ func (c *Checkpoint) write() error {
 		p.write(tables[len(tables)-1])
 	}
 	if err := s.finishAll(tables); err != nil { // before any has a second name, which would outlast a lack of space
-		return err
-	}
-	if err := c.ship(tables); err != nil {
 		return err
 	}
 	added, err := s.linkIncrements(c.tracked, own, c.index)

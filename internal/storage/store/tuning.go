@@ -25,9 +25,6 @@ const (
 	maxOpenTables = 1 << 14
 )
 
-// Overlaps is the threshold for compacting the first level. Frequent checkpoints want a higher one.
-var Overlaps = 16
-
 // pebbleOptions suit a database that only ingests, and whose hot pairs are cached above it.
 // journal/store-tuning.md has the measurements. Package sst knows no other format of tables than this one.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
@@ -44,8 +41,8 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		MemTableSize:        4 << 10, // never written
 		MaxManifestFileSize: 4 << 20, // it is replayed at each start
 
-		L0CompactionThreshold: Overlaps, // about eight overlapping checkpoints
-		L0StopWritesThreshold: 1 << 20,  // ingests never stop
+		L0CompactionThreshold: 16,      // about eight overlapping checkpoints
+		L0StopWritesThreshold: 1 << 20, // ingests never stop
 		LBaseMaxBytes:         2 * s.tableBytes(),
 
 		EventListener: &pebble.EventListener{
