@@ -62,13 +62,14 @@ func groupIn(land *landscape.Landscape, id uint32) (*balance.Group, error) {
 
 // shrinkage needs no word from the groups, so it also holds for one that is silent, and for an order that waits for nobody.
 func (s *Server) shrinkage(moves []balance.Move) []string {
-	return balance.Shrinkage(moves, func(id uint32) int {
+	return balance.Shrinkage(moves, func(id uint32) (replicas, witnesses int) {
 		for _, g := range *s.groups.Load() {
 			if g.Group == id && g.Replicas != 0 {
-				return int(g.Replicas)
+				return int(g.Replicas), grid.Witnesses(int(g.Replicas), int(g.Runners))
 			}
 		}
-		return s.cfg.Sizes(grid.GroupID(id))
+		size := s.cfg.Sizes(grid.GroupID(id))
+		return size, grid.Majority(size)
 	})
 }
 

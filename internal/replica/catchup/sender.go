@@ -16,6 +16,7 @@ type Facts struct {
 	Stable       uint64
 	Takeovers    []uint64 // the indices of those that are not settled
 	StateBytes   int64    // about
+	Written      int64    // the services' total, as of that checkpoint
 	Unverified   bool     // a checkpoint waits for its entry to be committed or verified
 
 	// Spared lists the copies that depend on no entry of this group's log, so that a receiver can keep its own.
@@ -42,6 +43,7 @@ type Sender struct {
 type session struct {
 	peer    grid.NodeID
 	nonce   uint64
+	keeps   bool // the peer does
 	heardAt time.Duration
 	heldAt  time.Duration // when the checkpoint last was not waiting to be verified
 	wanted  uint64        // the lowest index of the checkpoint
@@ -116,7 +118,8 @@ func (s *Sender) pin(c *session, ask Ask, facts Facts) {
 		return
 	}
 	slices.Sort(facts.Spared)
-	c.snapshot, c.offer = snapshot, Offer{Index: snapshot.Index(), history: history, spared: facts.Spared, lacking: facts.Lacking}
+	c.keeps = ask.Keeps
+	c.snapshot, c.offer = snapshot, Offer{Index: snapshot.Index(), history: history, written: facts.Written, spared: facts.Spared, lacking: facts.Lacking}
 	if ask.sampled {
 		totals, err := snapshot.Totals()
 		if err != nil {
@@ -176,7 +179,9 @@ func (s *Sender) sendPage(c *session, f fetch) {
 	if s.session != c || c.fetch != f.number {
 		return
 	}
-	world.Hurry(s.World) // its group has no slack until the peer is level
+	if !c.keeps {
+		world.Hurry(s.World) // its group has no slack until the peer is level
+	}
 	read, err := c.read(f)
 	if err != nil {
 		s.Refuse(c.peer, Message{nonce: c.nonce})
