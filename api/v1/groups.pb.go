@@ -513,7 +513,6 @@ type GroupStatus struct {
 	Backlog       []*Backlog             `protobuf:"bytes,7,rep,name=backlog,proto3" json:"backlog,omitempty"` // its streams that hold anything
 	Stuck         []string               `protobuf:"bytes,8,rep,name=stuck,proto3" json:"stuck,omitempty"`     // its problems in words, worst first, and then whatever else it waits for
 	Draining      bool                   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	Runners       uint32                 `protobuf:"varint,880,opt,name=runners,proto3" json:"runners,omitempty"`                                  // see Group
 	Problems      []Problem              `protobuf:"varint,40,rep,packed,name=problems,proto3,enum=meridian.v1.Problem" json:"problems,omitempty"` // each kind once, worst first
 	Refusing      []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                  // in words, the few of its services whose calls are refused most
 	unknownFields protoimpl.UnknownFields
@@ -613,13 +612,6 @@ func (x *GroupStatus) GetDraining() bool {
 	return false
 }
 
-func (x *GroupStatus) GetRunners() uint32 {
-	if x != nil {
-		return x.Runners
-	}
-	return 0
-}
-
 func (x *GroupStatus) GetProblems() []Problem {
 	if x != nil {
 		return x.Problems
@@ -637,7 +629,7 @@ func (x *GroupStatus) GetRefusing() []string {
 type ReplicaStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Index            uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Role             string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`    // leader, follower, keeper, candidate, recovering or unreachable
+	Role             string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`    // leader, follower, candidate, recovering or unreachable
 	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // caught up, voting, and in touch with a leader
 	WaitingFor       string                 `protobuf:"bytes,4,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	Term             uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
@@ -1650,7 +1642,6 @@ type Group struct {
 	Backup        string                 `protobuf:"bytes,340,opt,name=backup,proto3" json:"backup,omitempty"`       // from which its services were revived, if they were
 	Signature     []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // of its retirement, once that has begun
 	Replicas      uint32                 `protobuf:"varint,870,opt,name=replicas,proto3" json:"replicas,omitempty"`  // 0 if the registry has not been told
-	Runners       uint32                 `protobuf:"varint,880,opt,name=runners,proto3" json:"runners,omitempty"`    // how many of those run its entries while it is busy; 0 for all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,13 +1721,6 @@ func (x *Group) GetSignature() []byte {
 func (x *Group) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
-	}
-	return 0
-}
-
-func (x *Group) GetRunners() uint32 {
-	if x != nil {
-		return x.Runners
 	}
 	return 0
 }
@@ -1822,8 +1806,7 @@ type AddGroupRequest struct {
 	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
 	// Only keep the number for these addresses, before their credentials are issued. This succeeds once for each number.
-	Reserve       bool   `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	Runners       uint32 `protobuf:"varint,880,opt,name=runners,proto3" json:"runners,omitempty"` // see Group. It is only recorded, for plans: each replica has the number in its configuration
+	Reserve       bool `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,13 +1860,6 @@ func (x *AddGroupRequest) GetReserve() bool {
 		return x.Reserve
 	}
 	return false
-}
-
-func (x *AddGroupRequest) GetRunners() uint32 {
-	if x != nil {
-		return x.Runners
-	}
-	return 0
 }
 
 type AddGroupResponse struct {
@@ -2517,7 +2493,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\rR\x05ready\x12\x18\n" +
 	"\aleaders\x18\x03 \x01(\rR\aleaders\x12\x1b\n" +
-	"\tneeded_by\x18\x04 \x03(\tR\bneededBy\"\xc4\x03\n" +
+	"\tneeded_by\x18\x04 \x03(\tR\bneededBy\"\xa9\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +
@@ -2527,8 +2503,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x04load\x18\x06 \x01(\v2\x16.meridian.v1.GroupLoadR\x04load\x12.\n" +
 	"\abacklog\x18\a \x03(\v2\x14.meridian.v1.BacklogR\abacklog\x12\x14\n" +
 	"\x05stuck\x18\b \x03(\tR\x05stuck\x12\x1a\n" +
-	"\bdraining\x18\t \x01(\bR\bdraining\x12\x19\n" +
-	"\arunners\x18\xf0\x06 \x01(\rR\arunners\x120\n" +
+	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
 	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
 	"\a_leader\"\x99\x03\n" +
@@ -2637,7 +2612,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x02 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xdf\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc4\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -2645,8 +2620,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x1b\n" +
-	"\breplicas\x18\xe6\x06 \x01(\rR\breplicas\x12\x19\n" +
-	"\arunners\x18\xf0\x06 \x01(\rR\arunners\"\x8e\x01\n" +
+	"\breplicas\x18\xe6\x06 \x01(\rR\breplicas\"\x8e\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
@@ -2654,12 +2628,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x1d\n" +
-	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"z\n" +
+	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\"_\n" +
 	"\x0fAddGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x18\n" +
-	"\areserve\x18\x03 \x01(\bR\areserve\x12\x19\n" +
-	"\arunners\x18\xf0\x06 \x01(\rR\arunners\"(\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"(\n" +
 	"\x10AddGroupResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\bR\x05added\"8\n" +
 	"\fDrainRequest\x12\x14\n" +

@@ -77,7 +77,6 @@ func addRunFlags(cmd *cobra.Command, mode *bench.Mode, gateways *int) {
 	// Gains a measure of what is left of a move once it is staged. Off, since the copy then meets no traffic. Turn it on after a
 	// change to how staged moves are kept fresh or finished. See journal/an-autopilot-that-is-ready.md.
 	f.BoolVar(&mode.Staged, "staged", false, "stage each service's first move before the traffic starts")
-	addRunnersFlag(cmd, &mode.Runners)
 	f.IntVar(gateways, "gateways", 0, "how many gateways to start (default: by the load)")
 }
 

@@ -75,7 +75,6 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f := cmd.Flags()
 	f.IntVar(&spec.Groups, "groups", 3, "groups that run services")
 	f.IntVar(&spec.Replicas, "replicas", 7, "replicas in each group, and in the registry")
-	addRunnersFlag(cmd, &spec.Runners)
 	addOldDisksFlag(cmd, &spec.OldDisks)
 	addLeaderZoneFlag(cmd, &spec.LeaderZone)
 	f.StringSliceVar(&spec.Gateways, "gateway-hosts", nil, "the host of each gateway (default: one, on the first host)")
@@ -96,14 +95,6 @@ func addLeaderZoneFlag(cmd *cobra.Command, chosen *string) {
 		*chosen, err = topology.ParseZone(text)
 		return err
 	})
-}
-
-func addRunnersFlag(cmd *cobra.Command, chosen *int) {
-	const usage = "how many of a busy group's replicas run its calls, while the others only keep the data (default: all). " +
-		"With fewer than a majority and one, fewer check each result"
-	// Three of seven let a machine that replicas share carry about half as many calls again. Off, since two that go wrong alike are then
-	// believed, and to lose two at once costs a replay. Give it where replicas share cores. See journal/runners-and-keepers.md.
-	cmd.Flags().IntVar(chosen, "runners", 0, usage)
 }
 
 func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
@@ -248,7 +239,7 @@ func plannedConfig(cmd *cobra.Command, plan *provision.Plan) (config client.Conf
 func addGroupCommand() *cobra.Command {
 	var hosts hostFlags
 	var join string
-	var shape provision.Shape
+	var replicas int
 	cmd := &cobra.Command{
 		Use:   "add-group",
 		Short: "Add a group to a running grid",
@@ -276,17 +267,13 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				return misuse(cmd, errors.New("--join takes no --replicas: the group got its size when its folders were written"))
 			case join != "":
 				return joinGroup(cmd, plan, join)
-			case join != "" && cmd.Flags().Changed("runners"):
-				return misuse(cmd, errors.New("--join takes no --runners: the group got that number when its folders were written"))
 			case !sized:
-				shape.Replicas = plan.Grid.Size(grid.Registry)
+				replicas = plan.Grid.Size(grid.Registry)
 			}
-			if err := topology.CheckSize(shape.Replicas); err != nil {
+			if err := topology.CheckSize(replicas); err != nil {
 				return misuse(cmd, fmt.Errorf("--replicas: %w", err))
-			} else if err := topology.CheckRunners(shape.Replicas, shape.Runners); err != nil {
-				return misuse(cmd, fmt.Errorf("--runners: %w", err))
 			} else if plan.Local() {
-				return addLocalGroup(cmd, plan, shape)
+				return addLocalGroup(cmd, plan, replicas)
 			}
 			var given provision.Zoning
 			machines, err := hosts.read(cmd, &given)
@@ -300,8 +287,8 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 				if err := c.plan.Add(given); err != nil {
 					return err
 				}
-				begun := intentIn(gridDir(cmd), "add-group", machines, shape)
-				group, err := c.addGroup(ctx, cmd, shape, machines, begun)
+				begun := intentIn(gridDir(cmd), "add-group", machines, replicas)
+				group, err := c.addGroup(ctx, cmd, replicas, machines, begun)
 				if err != nil {
 					return adviseOnZones(fmt.Errorf("no group was added: %w", apiError{err}))
 				}
@@ -311,14 +298,13 @@ If it times out or is interrupted, run it again within a day: it goes on with th
 		},
 	}
 	hosts.add(cmd)
-	addRunnersFlag(cmd, &shape.Runners)
-	cmd.Flags().IntVar(&shape.Replicas, "replicas", 0, "replicas in the new group (default: as many as in the registry)")
+	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas in the new group (default: as many as in the registry)")
 	cmd.Flags().StringVar(&join, "join", "", "let in this group, whose nodes are now running")
 	return cmd
 }
 
 // addGroup goes on with the group of an unfinished run, if the registry has reserved its number for that run's key.
-func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, shape provision.Shape, machines []string, begun intent) (grid.GroupID, error) {
+func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, replicas int, machines []string, begun intent) (grid.GroupID, error) {
 	name, key, _ := strings.Cut(begun.recall(), " ")
 	if group, err := grid.ParseGroup(name); err == nil && slices.Contains(provision.MissingGroups(&c.plan.Grid, c.listed), group) {
 		if err := c.plan.ReserveGroup(ctx, c.api, group, key); err == nil {
@@ -328,7 +314,7 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, shape provision.
 			return 0, err
 		}
 	}
-	return c.plan.AddGroupOf(shape, machines, func(group grid.GroupID) error {
+	return c.plan.AddGroupOf(replicas, machines, func(group grid.GroupID) error {
 		key := rand.Text()
 		if err := begun.begin(fmt.Sprint(group, " ", key)); err != nil {
 			return err
@@ -337,18 +323,14 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, shape provision.
 	})
 }
 
-func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, shape provision.Shape) error {
-	replicas := shape.Replicas
+func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, replicas int) error {
 	then, registry := `"meridian rebalance --even services" gives it work.`, plan.Grid.Size(grid.Registry)
 	if replicas > registry {
 		then = fmt.Sprintf(`New services go to the largest groups, and "meridian drain" empties a smaller one. The registry keeps its %s.`, counted(registry, "replica"))
 	} else if replicas < registry {
 		then = "While larger groups take services, it gets only those that you name it for, and those of groups as small."
 	}
-	if witnesses := grid.Witnesses(replicas, shape.Runners); witnesses < grid.Majority(replicas) {
-		then = fmt.Sprintf("Only %d of its replicas must agree on a result. While stricter groups take services, it gets only those that you name it for, and those of groups like it.", witnesses)
-	}
-	return report(cmd, map[string]any{"group": group, "replicas": replicas, "runners": cmp.Or(shape.Runners, replicas)}, "Group %v is part of the grid. %s", group, then)
+	return report(cmd, map[string]any{"group": group, "replicas": replicas}, "Group %v is part of the grid. %s", group, then)
 }
 
 // openCurrent is openLocal for a change that a grid of an earlier build can't take.
@@ -360,7 +342,7 @@ func openCurrent(cmd *cobra.Command, remoteFlags ...string) (*localgrid.Grid, er
 	return g, err
 }
 
-func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, shape provision.Shape) error {
+func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, replicas int) error {
 	g, err := openCurrent(cmd, "hosts", "hosts-file")
 	if err != nil {
 		return err
@@ -370,12 +352,9 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, shape provision.Sha
 	begun := intentIn(gridDir(cmd), "add-group")
 	group, err := grid.ParseGroup(begun.recall())
 	resumes := err == nil && len(plan.Grid.Group(group)) > 0
-	if size := plan.Grid.Size(group); resumes && size != shape.Replicas {
+	if size := plan.Grid.Size(group); resumes && size != replicas {
 		return advise(fmt.Errorf("an earlier run was interrupted while it added group %v, of %s", group, counted(size, "replica")),
 			`Finish that first: "meridian add-group --replicas %d".`, size)
-	} else if runners := cmp.Or(plan.Grid.Runners[group], size); resumes && runners != cmp.Or(shape.Runners, size) {
-		return advise(fmt.Errorf("an earlier run was interrupted while it added group %v, with %s", group, counted(runners, "runner")),
-			`Finish that first: "meridian add-group --replicas %d --runners %d".`, size, runners)
 	}
 	if resumes {
 		err = g.FinishGroup(ctx, group)
@@ -383,12 +362,12 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, shape provision.Sha
 	if resumes && !errors.Is(err, localgrid.ErrOvertaken) {
 		fmt.Fprintln(cmd.ErrOrStderr(), goingOn)
 	} else if err = begun.begin(fmt.Sprint(slices.Max(plan.Grid.Groups()) + 1)); err == nil {
-		group, err = g.AddGroupOf(ctx, shape)
+		group, err = g.AddGroupOf(ctx, replicas)
 	}
 	if err != nil {
 		return err
 	}
-	return begun.endUnless(reportGroup(cmd, plan, group, shape))
+	return begun.endUnless(reportGroup(cmd, plan, group, replicas))
 }
 
 func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
@@ -408,7 +387,7 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	if err != nil {
 		return apiError{err}
 	}
-	return reportGroup(cmd, plan, group, provision.Shape{Replicas: plan.Grid.Size(group), Runners: plan.Grid.Runners[group]})
+	return reportGroup(cmd, plan, group, plan.Grid.Size(group))
 }
 
 func replaceCommand() *cobra.Command {

@@ -96,7 +96,7 @@ later with "meridian trust-clocks". If you do it now, the restore takes at least
 				return adviseOnDamage(elsewhere.RunE(cmd, nil))
 			}
 			local.Dir, local.Groups, local.Replicas, local.OldDisks, local.Furnish = gridDir(cmd), spec.Groups, spec.Replicas, spec.OldDisks, spec.Furnish
-			local.OtherSizes, local.Runners = spec.OtherSizes, spec.Runners
+			local.OtherSizes = spec.OtherSizes
 			if local.Port, local.Partly = gatewayPort, true; f.Changed("port") {
 				local.Port = spec.Port
 			}
@@ -157,7 +157,7 @@ func checkRestoreFlags(cmd, elsewhere *cobra.Command, onHosts bool) (err error) 
 			err = errors.New("a restore makes a new grid in --dir, and takes no --endpoint")
 		case onHosts && (flag.Name == "gateways" || flag.Name == "detach"):
 			err = fmt.Errorf("--%s is for a grid on this machine, and you have named hosts", flag.Name)
-		case !onHosts && elsewhere.Flags().Lookup(flag.Name) != nil && !slices.Contains([]string{"replicas", "runners", "old-disks", "port"}, flag.Name):
+		case !onHosts && elsewhere.Flags().Lookup(flag.Name) != nil && !slices.Contains([]string{"replicas", "old-disks", "port"}, flag.Name):
 			err = fmt.Errorf("--%s needs --hosts or --hosts-file", flag.Name)
 		}
 	})

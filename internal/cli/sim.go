@@ -39,8 +39,7 @@ the steps of that. In a class seed the instances of a class are called, moved,
 migrated and destroyed. In an egress seed services send requests to a simulated web.
 In a topic seed they publish events, and listeners follow those.
 
-From seed 1000000000 on, in every kind, the groups differ in size. From
-2000000000 on they have keepers, and --runners counts its seeds from there.`,
+From seed 1000000000 on, in every kind, the groups differ in size.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -77,9 +76,6 @@ From seed 1000000000 on, in every kind, the groups differ in size. From
 	// Gains requests to the outside under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary
 	// ones, after any change to the host, to a leader's output or to package egress. See journal/requests-to-the-outside.md.
 	f.BoolVar(&sweep.Egress, "egress", false, "run seeds in which services also send requests to the outside")
-	// Gains groups that have keepers, in any kind of seed. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the
-	// ordinary ones, after any change to verification, catch-up or the stable index. See journal/runners-and-keepers.md.
-	f.BoolVar(&sweep.Runners, "runners", false, "give the groups keepers, in any kind of seed")
 	// Gains events and their listeners under faults. Off, so that an ordinary seed stays the run that it was. Turn it on, beside the ordinary
 	// ones, after any change to the host, to queries or to package fanout. See journal/pushes.md.
 	f.BoolVar(&sweep.Topics, "topics", false, "run seeds in which services also publish events")

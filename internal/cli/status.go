@@ -168,7 +168,6 @@ func groupNotes(g *apiv1.GroupStatus) (notes phrases) {
 		notes = append(notes, strings.ReplaceAll(word(p), "_", " "))
 	}
 	notes.addIf(g.Draining, "draining")
-	notes.addIf(g.Runners != 0, "%d runners", g.Runners)
 	notes.addIf(l.GetLeaving() > 0, "%d leaving", l.GetLeaving())
 	notes.addIf(l.GetArriving() > 0, "%d arriving", l.GetArriving())
 	notes.addIf(l.GetOldCopies() > 0, "%d to free", l.GetOldCopies())

@@ -69,7 +69,6 @@ with the program that the grid has. If some nodes can't start, the others are le
 	f.IntVar(&o.Groups, "groups", 0, "groups that run services (default 3)")
 	f.IntVar(&o.Replicas, "replicas", 0, "replicas in each group, and in the registry (default 7)")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 1)")
-	addRunnersFlag(cmd, &o.Runners)
 	addOldDisksFlag(cmd, &o.OldDisks)
 	f.IntVar(&o.Zones, "zones", 0, "deal each group's replicas to so many zones, named a, b, and so on")
 	addLeaderZoneFlag(cmd, &o.LeaderZone)

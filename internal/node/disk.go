@@ -107,7 +107,7 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 	t.HistoryBytes = t.KeepLogBytes
 	t.CopyBytesPerSecond = cmp.Or(given.CopyBytesPerSecond, t.CopyBytesPerSecond)
 	return replica.Config{
-		Self: config.ID(), Replicas: config.Replicas(), Runners: config.Grid.Runners[config.Node.Group], OldDisks: config.Grid.OldDisksOf(config.Node.Group),
+		Self: config.ID(), Replicas: config.Replicas(), OldDisks: config.Grid.OldDisksOf(config.Node.Group),
 		Zone: strings.ToLower(config.Zone), LeaderZone: strings.ToLower(config.LeaderZone), Preferred: config.Zone != "" && strings.EqualFold(config.Zone, config.LeaderZone),
 		FS: disk.FS(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t, Secret: []byte(rand.Text()),
 	}

@@ -57,11 +57,8 @@ func (r *Replica) onSnapshotRequest(q *apiv1.SnapshotRequest, done func(*control
 	case !r.node.Trusted() && q.Step <= apiv1.SnapshotRequest_STEP_PREPARE:
 		done(catchingUp())
 	case q.Step == apiv1.SnapshotRequest_STEP_UNSPECIFIED:
-		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Leads: r.leader != nil, Unready: !r.Health().GetReady() || r.keeper.closed()}})
+		done(&control.Report{Snapshot: &apiv1.SnapshotResponse{Leads: r.leader != nil, Unready: !r.Health().GetReady()}})
 	default:
-		if q.Step != apiv1.SnapshotRequest_STEP_RELEASE { // the snapshot would go with the machine
-			r.keeper.lease.Rest(r.world.Elapsed(), r.limits.BackupLease.Get()/4)
-		}
 		r.applier.lane.Do(func() { r.applier.backups.serve(q, done) })
 	}
 }

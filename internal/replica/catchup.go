@@ -23,7 +23,6 @@ const gainPart = 8
 type catchUp struct {
 	commit      atomic.Uint64
 	committedAt atomic.Int64 // when that last rose, or 0
-	promoted    atomic.Bool  // it has been a keeper, and has yet to be level. Its entries are few, but long
 
 	// These belong to the machine lane, and are of when it fell behind.
 	behind bool
@@ -40,12 +39,7 @@ func (c *catchUp) noteCommit(now time.Duration, commit uint64) {
 
 // givesWay reports whether a state with this index and time is to run its next entries in spare time.
 func (c *catchUp) givesWay(l *limits.Set, now time.Duration, index uint64, reached grid.Time) bool {
-	near := l.Consensus.CaughtUpEntries.Get()
-	if c.promoted.Load() {
-		near = min(near, l.Consensus.HedgeEntries.Get())
-	}
-	if c.commit.Load() <= index+near {
-		c.promoted.Store(false)
+	if c.commit.Load() <= index+l.Consensus.CaughtUpEntries.Get() {
 		c.behind = false
 		return false
 	}

@@ -34,7 +34,6 @@ const entryOverheadBytes = 2048
 type checkpoints struct {
 	writer  world.Lane
 	saved   uint64 // the index of the last one written
-	written int64  // the services' total, as of that
 	needed  uint64 // an index that someone is waiting to see saved
 	tidying bool
 	cutDue  bool // once the state is committed
@@ -233,7 +232,7 @@ func (a *applier) cut() {
 	_, pieces := m.UnsavedStreams()
 	a.writingBytes, a.writingPieces = int64(a.r.store.Dirty()+pieces), int64(pieces)
 	a.cutStreams = int64(m.StreamBytes())
-	checkpoint, written := m.Cut(), a.totalWritten()
+	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing = false, false, true
 	a.schedule()
 	hash, identical := m.StateHash(), []store.SpaceID(nil)
@@ -245,7 +244,7 @@ func (a *applier) cut() {
 		if a.sharing {
 			a.share(hash, identical)
 		}
-		a.saved, a.written, a.sharing, a.declined = index, written, false, false
+		a.saved, a.sharing, a.declined = index, false, false
 		a.backups.onSaved(index)
 		a.lend(nil)
 		a.stock()

@@ -26,8 +26,6 @@ type Config struct {
 	Replicas int // in its own group
 	// Sizes is asked only about other groups. If it is nil, they are as large as this one.
 	Sizes grid.Sizes
-	// Runners is how many replicas of the group run its entries while it is busy, or 0 for all: see package roles.
-	Runners int
 	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
 	OldDisks int
 	// Authority, if set, is what the registry asks about each replacement and retirement.
@@ -147,9 +145,6 @@ type Tuning struct {
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration
 
-	// KeepersAbove is the share of its time that a leader must spend on running entries for its group to have keepers, if it may.
-	KeepersAbove float64
-
 	PageBytes          int   // of a copy's first page; the others are up to 16 times as large
 	CopyBytesPerSecond int64 // the most that a replica takes in for moves that name no rate, or 0 for no limit
 }
@@ -166,7 +161,6 @@ func DefaultTuning() Tuning {
 		KeepLogBytes:    256 << 20,
 		HistoryBytes:    256 << 20,
 		SpreadAbove:     400 * time.Microsecond,
-		KeepersAbove:    0.15,
 		PageBytes:       256 << 10,
 	}
 }

@@ -114,7 +114,7 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 
 // durable returns the index that this replica could reach again from its own disk.
 func (r *Replica) durable() uint64 {
-	index := min(r.reached(), r.log.Flushed())
+	index := min(r.state.applied, r.log.Flushed())
 	if r.state.unread != 0 {
 		return min(index, r.state.unread-1)
 	}

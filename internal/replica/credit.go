@@ -39,7 +39,7 @@ func (f *observations) reviewCredit() {
 	var live, lately []*control.DiskCredit
 	now := f.r.world.Elapsed()
 	for i, s := range f.statuses {
-		if s.GetDisk() != nil && f.r.node.Live(i) && !f.outdated(s) {
+		if s.GetDisk() != nil && f.r.node.Live(i) && !f.outdated(s.Disk) {
 			live, f.lastLive[i] = append(live, s.Disk), liveCredit{s.Disk, now}
 		}
 		if !f.r.limits.SpaceTimeout.Reached(now - f.lastLive[i].at) {
@@ -64,10 +64,9 @@ func (f *observations) majorityUsage() diskspace.Usage {
 
 // outdated reports whether the group has written much since a credit was measured, as when its replica is slow to apply.
 // Another program may have taken that disk meanwhile, so no replica is to be filled on its account.
-// A keeper's state is always behind, but nothing delays its measurements.
-func (f *observations) outdated(s *control.ReplicaStatus) bool {
-	own, c := f.r.disk.credit, s.Disk
-	return own != nil && !s.Keeps && (own.Limit-own.Available)-(c.Limit-c.Available) > 2*usageOf(c).Batch()
+func (f *observations) outdated(c *control.DiskCredit) bool {
+	own := f.r.disk.credit
+	return own != nil && (own.Limit-own.Available)-(c.Limit-c.Available) > 2*usageOf(c).Batch()
 }
 
 // majorityCredit returns the highest credit that a majority of the replicas reach, or nil if too few have given one.

@@ -195,10 +195,8 @@ func (d *deltas) onOffer(offer catchup.Offer) {
 }
 
 func (d *deltas) onInstalled(index uint64) {
-	if !d.r.keeper.closed() {
-		d.r.cfg.Event("delta installed")
-		d.installed = true
-	}
+	d.r.cfg.Event("delta installed")
+	d.installed = true
 	d.r.node.SetSavedState(index)
 	d.r.node.ExpectState(false)
 }
@@ -241,11 +239,6 @@ func (d *deltas) receive(from grid.NodeID, frame []byte) {
 func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 	r, a, s := d.r, d.r.applier, &d.r.state
 	isAhead := s.applied >= max(ask.AtLeast, ask.Stable) && s.now.Sub(ask.Now) >= ask.Lag
-	if ask.Keeps && r.keeper.serve(from, m, ask) {
-		return
-	} else if ask.Keeps {
-		isAhead = s.checkpoint >= ask.AtLeast
-	}
 	if !d.mayTakePart() || !r.fit() || !r.node.Trusted() || d.backlog != 0 || !isAhead || !r.space.Usage().Allows(diskspace.Growth) {
 		d.sender.Refuse(from, m)
 		return
@@ -257,9 +250,6 @@ func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 			return
 		}
 		facts.Index, facts.Saved, facts.Takeovers = a.machine.Index(), a.saved, a.tasks.Reached
-		if facts.Written = a.written; ask.Keeps { // so no checkpoint is asked for
-			facts.Index = a.saved
-		}
 		facts.Unverified = a.cutDue || a.held != nil
 		if a.host != nil {
 			facts.Spared, facts.Lacking = a.host.CopySpaces()

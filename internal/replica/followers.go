@@ -87,7 +87,7 @@ func roomy(c *control.DiskCredit) bool { return c != nil && usageOf(c).Allows(di
 // mayBeRoomy takes a replica that we don't hear to have space.
 func (f *observations) mayBeRoomy(index int) bool {
 	disk := f.statuses[index].GetDisk()
-	return !f.r.node.Live(index) || roomy(disk) && !f.outdated(f.statuses[index])
+	return !f.r.node.Live(index) || roomy(disk) && !f.outdated(disk)
 }
 
 // hearsTooLittleSpace reports whether services can't grow on the disks that we hear, but might with the rest. A leader logs

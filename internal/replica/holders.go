@@ -24,8 +24,6 @@ import (
 func (f *observations) counted(s *control.ReplicaStatus) uint64 {
 	if slices.ContainsFunc(s.GetLacking(), f.binds) {
 		return 0
-	} else if s.GetKeeps() {
-		return f.r.leader.dealer.Counted(s.Durable)
 	}
 	return s.GetDurable()
 }

@@ -139,7 +139,6 @@ func (r *Replica) hashAt(index uint64) hashFrame {
 	if f.hasState {
 		f.index, f.hash = r.hashes.upTo(min(index, r.state.applied))
 	}
-	f.hasState = f.hasState || r.keeper.closed() // and will have the hash, once it is promoted
 	return f
 }
 

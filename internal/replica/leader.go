@@ -7,7 +7,6 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/budget"
 	"meridian/internal/replica/pacing"
-	"meridian/internal/replica/roles"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/tracing/timeline"
@@ -30,10 +29,6 @@ type leader struct {
 
 	succession succession
 
-	dealer  roles.Dealer
-	dealt   [grid.MaxReplicas]roles.Role
-	dealtAt time.Duration
-
 	queue       inputQueue
 	proposer    proposer
 	unblockedAt time.Duration // see blocked
@@ -46,7 +41,6 @@ func newLeader(r *Replica) *leader {
 	l.streamSender = streamSender{l: l, r: r}
 	l.sharer.governor = budget.NewGovernor(&r.cfg.Limits.Budget, l.since)
 	l.observations = newObservations(r)
-	l.dealer = roles.Dealer{Replicas: r.cfg.Replicas, Runners: r.cfg.Runners, Limits: &r.cfg.Limits.CatchUp}
 	l.proposer = proposer{l: l, r: r, halted: r.switchover.logIsHalted(), wake: grid.Never, pacer: pacing.New(r.limits)}
 	return l
 }
@@ -102,7 +96,6 @@ func (l *leader) tick() {
 	l.observations.allowErasures()
 	l.observations.noteLeastLarge()
 	l.proposer.tick()
-	l.dealRoles()
 	if l.blocked() {
 		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
 		r.cfg.Event("entry taken back for lack of disk space")

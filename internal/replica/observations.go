@@ -39,7 +39,7 @@ func (r *Replica) sendOwnStatus() {
 	}
 	r.disk.reported = r.disk.credit
 	s := &control.ReplicaStatus{
-		Keeps: r.keeper.closed(), Applied: r.reached(), StateHash: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
+		Applied: r.state.applied, StateHash: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chases(),
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
@@ -93,8 +93,6 @@ func (r *Replica) onStatus(from int, content []byte) {
 		r.onMayErase(s.MayErase, s.Applied)
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
-	case s.Role != nil:
-		r.keeper.onRole(from, s.Role)
 	case s.Ping != nil:
 		r.onPing(from, s.Ping)
 	case s.Reach != nil:
@@ -234,14 +232,6 @@ func (f *observations) reviewSoon() {
 	}
 }
 
-// followed returns how far a replica holds the leader back. A keeper doesn't: one that falls too far behind runs again.
-func (f *observations) followed(index int, s *control.ReplicaStatus) uint64 {
-	if s.Keeps && f.live.has(index) {
-		return f.r.node.Commit()
-	}
-	return s.Applied
-}
-
 // review looks for news.
 func (f *observations) review() {
 	f.live = 0
@@ -250,7 +240,7 @@ func (f *observations) review() {
 			f.live |= 1 << i
 		}
 	}
-	if applied, ok := ofMajority(f, f.followed); ok {
+	if applied, ok := ofMajority(f, func(_ int, s *control.ReplicaStatus) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
 	f.reviewStable()

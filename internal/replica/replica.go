@@ -25,7 +25,6 @@ import (
 	"meridian/internal/replica/consensus"
 	"meridian/internal/replica/handover"
 	"meridian/internal/replica/queries"
-	"meridian/internal/replica/roles"
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
@@ -81,7 +80,6 @@ type Replica struct {
 	delays      delays
 	trail       trail
 	recovery    recovery
-	keeper      keeper
 	queries     queryDoor
 	leaving     bool
 	lastAtTick  uint64 // the log's last index
@@ -152,7 +150,6 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
 	r.gateways, r.recovery = map[uint16]gateway{}, recovery{r: r}
-	r.keeper = keeper{r: r, lease: roles.Lease{Limits: &cfg.Limits.CatchUp}}
 	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openState(); err != nil {
 		return nil, err
@@ -322,7 +319,6 @@ func (r *Replica) Lost(peer grid.NodeID) {
 	r.control.Do(func() {
 		if peer.Group == r.cfg.Self.Group {
 			r.node.Lost(int(peer.Index))
-			r.keeper.onLost(int(peer.Index))
 		} else if r.leader != nil && peer.Group <= grid.Registry {
 			r.leader.streamSender.onLost(peer)
 		} else if peer.Group == grid.Gateways {
@@ -409,7 +405,7 @@ func (r *Replica) onProgress(p progress) {
 	}
 	news := s.restoring || p.tasks != nil && (r.leader != nil || p.tasks.IsNewsAfter(&s.tasks))
 	if s.restoring {
-		s.restoring, s.since, r.keeper.stage = false, p.index, runs
+		s.restoring, s.since = false, p.index
 		s.fed, s.committed = p.index, p.index
 	}
 	news = news || s.awaited != p.awaited || s.checkpoint != p.checkpoint || s.unread != p.unread || s.writePrice != p.writePrice
@@ -491,11 +487,10 @@ func (r *Replica) tick() {
 	}
 	r.measureDelay()
 	r.measureRoom()
-	r.trail.follow(r.world.Elapsed(), r.reached(), r.node.GroupApplied(), &r.limits.DiskTimeout)
+	r.trail.follow(r.world.Elapsed(), r.state.applied, r.node.GroupApplied(), &r.limits.DiskTimeout)
 	r.noteFitness()
 	r.applier.catchUp.noteCommit(r.world.Elapsed(), r.node.Commit())
 	awaited := len(r.state.tasks.Reached)+len(r.state.tasks.Checks) > 0 || r.world.Elapsed()-r.state.tasksAt < r.tickInterval()
-	r.keeper.tick()
 	r.deltas.tick()
 	r.seekHashes()
 	r.limitWaitForCommit()

@@ -33,21 +33,16 @@ func (r *Replica) measureDisk() {
 		return
 	}
 	r.disk.measuring = true
-	a, kept, stored := r.applier, r.keeper, r.disk.storedBytes
+	a := r.applier
 	a.lane.Do(func() {
 		written, unsaved, known := a.countWrites()
-		if !known && kept.closed() && kept.facts.Index != 0 {
-			written, known = kept.facts.Written, true
-		}
-		starved, waiting, streams := a.starved || a.crowded(), a.waitingBytes(), int64(0)
+		starved, waiting, streams, stored := a.starved || a.crowded(), a.waitingBytes(), int64(0), int64(0)
 		if a.machine != nil {
 			bytes, _ := a.machine.UnsavedStreams()
 			streams = int64(bytes)
 		}
 		if a.host != nil {
 			stored = a.host.StoredBytes()
-		} else if !kept.closed() {
-			stored = 0
 		}
 		recutAt := uint64(0)
 		if a.starved && a.drainedSinceCut() {

@@ -25,8 +25,6 @@ import (
 // Followers tell their leader of each hash that they reach. The leader puts what is verified in the next entry, which tells
 // every replica, in any later replay too, whether it has diverged. A follower that can't wait for that asks its peers.
 //
-// In a group that has keepers, the leader needs fewer hashes than a majority's: see package roles.
-//
 // journal/bugs/L32-a-diverged-replica-is-believed.md has the costs, and what no such rule can do.
 
 // An entryHash is the hash after an entry. Its index is 0 if there is none.
@@ -181,7 +179,7 @@ func (r *Replica) countHashes() {
 		agreed = append(agreed, p.agreed)
 	}
 	slices.Sort(agreed)
-	index := agreed[len(agreed)-r.witnesses()]
+	index := agreed[len(agreed)-majority]
 	if hash, known := r.hashes.at(index); known && !r.state.restoring {
 		r.takeFromPeers(entryHash{index, hash})
 	}

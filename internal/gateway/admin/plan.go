@@ -62,14 +62,13 @@ func groupIn(land *landscape.Landscape, id uint32) (*balance.Group, error) {
 
 // shrinkage needs no word from the groups, so it also holds for one that is silent, and for an order that waits for nobody.
 func (s *Server) shrinkage(moves []balance.Move) []string {
-	return balance.Shrinkage(moves, func(id uint32) (replicas, witnesses int) {
+	return balance.Shrinkage(moves, func(id uint32) int {
 		for _, g := range *s.groups.Load() {
 			if g.Group == id && g.Replicas != 0 {
-				return int(g.Replicas), grid.Witnesses(int(g.Replicas), int(g.Runners))
+				return int(g.Replicas)
 			}
 		}
-		size := s.cfg.Sizes(grid.GroupID(id))
-		return size, grid.Majority(size)
+		return s.cfg.Sizes(grid.GroupID(id))
 	})
 }
 

@@ -134,7 +134,7 @@ func (s *Server) censorStatus(ctx context.Context, status *apiv1.StatusResponse)
 	_, err := s.query(watching(ctx), &request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{Limit: 1}}}, own, glanceTimeout)
 	brief := &apiv1.StatusResponse{Condition: status.Condition, Stuck: status.Stuck, Refusing: status.Refusing, Version: status.Version, Services: own.Total, RegistrySilent: err != nil}
 	for _, g := range status.Groups {
-		group := &apiv1.GroupStatus{Name: g.Name, Group: g.Group, Condition: g.Condition, Leader: g.Leader, Draining: g.Draining, Runners: g.Runners, Stuck: g.Stuck, Refusing: g.Refusing}
+		group := &apiv1.GroupStatus{Name: g.Name, Group: g.Group, Condition: g.Condition, Leader: g.Leader, Draining: g.Draining, Stuck: g.Stuck, Refusing: g.Refusing}
 		for _, r := range g.Replicas {
 			group.Replicas = append(group.Replicas, &apiv1.ReplicaStatus{Index: r.Index, Role: r.Role, Ready: r.Ready})
 		}

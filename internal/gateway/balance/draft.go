@@ -70,10 +70,8 @@ func (p *place) welcomes(from *place) bool {
 	return p.protects(from) && !p.understated() && !(p.sick && p.Health.worseThan(from.Health))
 }
 
-// protects reports whether a group keeps as many copies as another, and has as many agree on a result. Only an operator gives a service fewer, whatever its load.
-func (p *place) protects(from *place) bool {
-	return p.Replicas >= from.Replicas && p.Witnesses >= from.Witnesses
-}
+// protects reports whether a group keeps as many copies as another. Only an operator gives a service fewer, whatever its load.
+func (p *place) protects(from *place) bool { return p.Replicas >= from.Replicas }
 
 func (d *draft) find(id uint32) *place {
 	if i := slices.IndexFunc(d.groups, func(p *place) bool { return p.ID == id }); i >= 0 {

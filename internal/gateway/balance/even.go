@@ -56,7 +56,7 @@ func (g Grid) Even(by Measure, limits Limits) Plan {
 	}
 	for _, p := range poor {
 		if lacks(p) {
-			d.plan.note("group %d stays below the others: it is not well, has no room or has fewer replicas or runners, the limits are reached, or what is left is pinned or too large", p.ID)
+			d.plan.note("group %d stays below the others: it is not well, has no room or has fewer replicas, the limits are reached, or what is left is pinned or too large", p.ID)
 		}
 	}
 	return d.finish()

@@ -117,18 +117,15 @@ func (g Grid) Warnings(moves []Move) []string {
 	return p.Notes
 }
 
-// Shrinkage warns of the moves that would leave services with fewer replicas, or with fewer that must agree on a result.
-func Shrinkage(moves []Move, strength func(group uint32) (replicas, witnesses int)) []string {
+// Shrinkage warns of the moves that would leave services with fewer replicas.
+func Shrinkage(moves []Move, replicas func(group uint32) int) []string {
 	var p Plan
 	seen := map[[2]uint32]bool{}
 	for _, m := range moves {
 		if route := [2]uint32{m.From, m.To}; !seen[route] {
 			seen[route] = true
-			from, strict := strength(m.From)
-			if to, lax := strength(m.To); to < from {
+			if from, to := replicas(m.From), replicas(m.To); to < from {
 				p.note("group %d has fewer replicas than group %d (%d, not %d), so the services that go there survive fewer failures", m.To, m.From, to, from)
-			} else if lax < strict {
-				p.note("group %d believes a result that %d replicas agree on, where group %d needs %d, so the services that go there are less protected from a replica that computes wrongly", m.To, lax, m.From, strict)
 			}
 		}
 	}

@@ -61,24 +61,23 @@ func (s *Service) bytesTo(group uint32) int64 {
 
 // A Group's Services may be only some of those that its totals count.
 type Group struct {
-	ID        uint32
-	Replicas  int
-	Witnesses int     // that must agree on a result
-	Busy      float64 // the share of its time; above 1 if work is piling up
-	Slowness  float64 // how many times as long as usual machines it takes for the same work; 0 counts as 1
-	Log       Space   // in bytes a second
-	Disk      Space
-	Memory    Space // for its services' records
-	Modules   Modules
-	Count     int
-	Bytes     int64
-	Health    Health
-	Unknown   bool // its load may be any amount higher than Busy and Log say
-	Shedding  bool // it still has load that is on its way out, and that they leave out
-	Closed    bool // it takes no services
-	Avoided   bool // it takes only services that fit nowhere else
-	Hides     bool // it has services of other tenants, which the asker may not see
-	Services  []Service
+	ID       uint32
+	Replicas int
+	Busy     float64 // the share of its time; above 1 if work is piling up
+	Slowness float64 // how many times as long as usual machines it takes for the same work; 0 counts as 1
+	Log      Space   // in bytes a second
+	Disk     Space
+	Memory   Space // for its services' records
+	Modules  Modules
+	Count    int
+	Bytes    int64
+	Health   Health
+	Unknown  bool // its load may be any amount higher than Busy and Log say
+	Shedding bool // it still has load that is on its way out, and that they leave out
+	Closed   bool // it takes no services
+	Avoided  bool // it takes only services that fit nowhere else
+	Hides    bool // it has services of other tenants, which the asker may not see
+	Services []Service
 
 	Unstageable int64 // of the disk, what a group must have free to be either end of a staged move
 }

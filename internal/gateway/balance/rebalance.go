@@ -255,7 +255,7 @@ func (r *relief) explain() {
 		}
 	}
 	if len(smaller) > 0 {
-		why += fmt.Sprintf(" (groups %v have fewer replicas or runners, so only meridian move gives them its services)", smaller)
+		why += fmt.Sprintf(" (groups %v have fewer replicas, so only meridian move gives them its services)", smaller)
 	}
 	if r.from.Hides {
 		why = "it has other tenants' services, which only an operator's plan can move"

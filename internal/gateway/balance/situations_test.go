@@ -163,23 +163,11 @@ func TestOnlyAnOperatorMovesAServiceToASmallerGroup(t *testing.T) {
 		t.Errorf("it stages %v", p.Moves)
 	}
 	expect(t, g.Busiest(&g[0], 2), "s0>2 s1>2", "")
-	warnings := Shrinkage(g[:2].Drain(&g[0]).Moves, func(id uint32) (int, int) { return g[id].Replicas, 0 })
+	warnings := Shrinkage(g[:2].Drain(&g[0]).Moves, func(id uint32) int { return g[id].Replicas })
 	if len(warnings) != 1 || !strings.Contains(warnings[0], "group 1 has fewer replicas than group 0 (3, not 5)") {
 		t.Errorf("a drain warns %q", warnings)
 	}
 	g[0].Replicas = 3 // the other small group may be drained next
 	g[0].Services = equal(2, Service{Busy: 0.01})
 	expect(t, g.Drain(&g[0]), "s0>2 s1>2", "")
-}
-
-func TestOnlyAnOperatorMovesAServiceToAGroupWithFewerWitnesses(t *testing.T) {
-	g := Grid{group(0, equal(6, Service{Busy: 0.2, Bytes: 64 << 20})...), group(1), group(2, Service{Busy: 0.5})}
-	g[0].Witnesses, g[1].Witnesses, g[2].Witnesses = 4, 2, 4
-	expect(t, g[:2].Rebalance(unlimited), "", "groups [1] have fewer replicas or runners")
-	expect(t, g[:2].Even(ByServices, unlimited), "", "fewer replicas or runners")
-	expect(t, g.Busiest(&g[0], 2), "s0>2 s1>2", "")
-	warnings := Shrinkage(g[:2].Drain(&g[0]).Moves, func(id uint32) (int, int) { return 7, g[id].Witnesses })
-	if len(warnings) != 1 || !strings.Contains(warnings[0], "group 1 believes a result that 2 replicas agree on, where group 0 needs 4") {
-		t.Errorf("a drain warns %q", warnings)
-	}
 }

@@ -29,7 +29,7 @@ func (g Grid) spread(source *Group, services []*Service, replicas int) Plan {
 	for _, s := range services {
 		var to *place
 		for _, suitable := range [...]func(*place) bool{
-			func(to *place) bool { return to.Replicas >= replicas && to.protects(from) && to.fits(s, &cool) },
+			func(to *place) bool { return to.Replicas >= replicas && to.fits(s, &cool) },
 			func(to *place) bool { return to.protects(from) && to.fits(s, &cool) },
 			func(to *place) bool { return to.protects(from) && to.fits(s, &roomy) },
 			func(to *place) bool { return to.protects(from) && to.holds(s) && to.Modules.fit(s.Module) },

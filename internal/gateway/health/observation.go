@@ -79,7 +79,7 @@ func (o Observation) directLeader() (leader *control.Health, index uint32) {
 // describe returns the figures of a group's status, without a judgement.
 func (o Observation) describe() *apiv1.GroupStatus {
 	status := &apiv1.GroupStatus{
-		Name: grid.GroupID(o.Group.Group).String(), Group: o.Group.Group, Draining: o.Group.Draining, Runners: o.Group.Runners, Load: describeLoad(o.Load),
+		Name: grid.GroupID(o.Group.Group).String(), Group: o.Group.Group, Draining: o.Group.Draining, Load: describeLoad(o.Load),
 	}
 	for i, h := range o.Replicas {
 		status.Replicas = append(status.Replicas, describeReplica(uint32(i), h))

@@ -193,8 +193,7 @@ const KnownAfter = 3 * time.Second
 func GroupOf(g *apiv1.Group, load *control.Load) balance.Group {
 	leading := load.Leading
 	group := balance.Group{
-		ID: g.Group, Replicas: int(g.Replicas), Witnesses: grid.Witnesses(int(g.Replicas), int(g.Runners)),
-		Busy: load.Busy, Count: int(load.Services), Bytes: load.Bytes, Closed: g.Draining, Modules: modulesOf(load.Modules),
+		ID: g.Group, Replicas: int(g.Replicas), Busy: load.Busy, Count: int(load.Services), Bytes: load.Bytes, Closed: g.Draining, Modules: modulesOf(load.Modules),
 		Log:     balance.Space{Used: load.LogBytesPerSecond, Size: leading.GetLogCapacity()},
 		Memory:  balance.Space{Used: load.RecordMemory.GetUsed(), Size: load.RecordMemory.GetSize()},
 		Health:  balance.Health{Missing: int(leading.GetMissing()), Commit: time.Duration(leading.GetCommitNanos())},

@@ -113,8 +113,6 @@ type Topology struct {
 	DefaultSize int `json:"replicas"`
 	// OtherSizes repeats what Members shows, so that a lost member is never taken for a smaller group, whose majority would be too small.
 	OtherSizes map[grid.GroupID]int `json:"group_replicas,omitempty"`
-	// Runners has the groups in which only so many replicas run the entries. The others are keepers: see package roles.
-	Runners map[grid.GroupID]int `json:"group_runners,omitempty"`
 	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once. Ask OldDisksOf.
 	OldDisks int `json:"old_disks"`
 	// FirstGroups is how many groups the grid began with. Gateways tell the registry of those; any other
@@ -135,31 +133,6 @@ func (t *Topology) SetSize(g grid.GroupID, replicas int) {
 		t.OtherSizes = map[grid.GroupID]int{}
 	}
 	t.OtherSizes[g] = replicas
-}
-
-// SetRunners comes after SetSize. With 0, or as many as it has replicas, all of a group's run its entries.
-func (t *Topology) SetRunners(g grid.GroupID, runners int) error {
-	if delete(t.Runners, g); runners == 0 || runners == t.Size(g) || g == grid.Registry {
-		return nil
-	}
-	if t.Runners == nil {
-		t.Runners = map[grid.GroupID]int{}
-	}
-	t.Runners[g] = runners
-	return CheckRunners(t.Size(g), runners)
-}
-
-// CheckRunners says why a group of some size can't have so many.
-func CheckRunners(replicas, runners int) error {
-	switch {
-	case runners == 0 || runners == replicas:
-		return nil
-	case replicas <= grid.MinRunners:
-		return fmt.Errorf("in a group of %d every replica is a runner, so it can't have %d", replicas, runners)
-	case runners < grid.MinRunners || runners > replicas:
-		return fmt.Errorf("a group of %d has %d to %[1]d runners, not %[3]d", replicas, grid.MinRunners, runners)
-	}
-	return nil
 }
 
 // OldDisksOf gives every group a whole minority of its own, unless the operator has chosen less than that for the grid.
@@ -229,13 +202,6 @@ func (t *Topology) Check() error {
 			return fmt.Errorf("only a group that runs services has a size of its own, and %v doesn't", g)
 		}
 		sizes[g] = 0
-	}
-	for g, runners := range t.Runners {
-		if err := CheckRunners(t.Size(g), runners); err != nil {
-			return fmt.Errorf("group %v: %w", g, err)
-		} else if g >= grid.MaxGroups {
-			return fmt.Errorf("only a group that runs services has keepers, and %v doesn't", g)
-		}
 	}
 	if t.OldDisks < 0 {
 		return errors.New("the number of old disks can't be negative")

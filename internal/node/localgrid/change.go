@@ -82,11 +82,11 @@ func (g *Grid) Down() (stopped int, err error) {
 
 // AddGroup starts one more group, and returns when it can be given services.
 func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
-	return g.AddGroupOf(ctx, provision.Shape{Replicas: len(g.Group(grid.Registry))})
+	return g.AddGroupOf(ctx, len(g.Group(grid.Registry)))
 }
 
-// AddGroupOf is AddGroup for a group of any shape.
-func (g *Grid) AddGroupOf(ctx context.Context, shape provision.Shape) (grid.GroupID, error) {
+// AddGroupOf is AddGroup for a group of any size.
+func (g *Grid) AddGroupOf(ctx context.Context, replicas int) (grid.GroupID, error) {
 	release, err := g.claim()
 	if err != nil {
 		return 0, err
@@ -95,7 +95,7 @@ func (g *Grid) AddGroupOf(ctx context.Context, shape provision.Shape) (grid.Grou
 	if err := g.consult(ctx); err != nil {
 		return 0, err
 	}
-	group, err := g.plan.AddGroupOf(shape, []string{provision.Host(g.plan.Grid.Members[0])}, nil)
+	group, err := g.plan.AddGroupOf(replicas, []string{provision.Host(g.plan.Grid.Members[0])}, nil)
 	if err != nil {
 		return 0, err
 	}

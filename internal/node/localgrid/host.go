@@ -17,10 +17,10 @@ type Placement struct {
 
 // Provision writes the keys and the plan of a grid that is spread over several hosts, and takes the ports from
 // the given one up. Each host starts its own nodes from a copy of dir, with Options.Host.
-func Provision(dir string, p Placement, runners, port int) error {
+func Provision(dir string, p Placement, port int) error {
 	const everywhere = "0.0.0.0"
 	_, err := provision.Create(dir, provision.Spec{
-		Groups: len(p.Groups) / len(p.Registry), Replicas: len(p.Registry), Runners: runners,
+		Groups: len(p.Groups) / len(p.Registry), Replicas: len(p.Registry),
 		Hosts: slices.Concat(p.Registry, p.Groups), Gateways: p.Gateways, NoFolders: true,
 		Settings: provision.Settings{
 			PublicPort: port, Port: port + len(p.Gateways), DistinctPorts: true, ListenHost: everywhere, AdminHost: everywhere,

@@ -41,7 +41,6 @@ type Options struct {
 
 	Groups   int // default 3
 	Replicas int // in each group and in the registry; default 7
-	Runners  int // in each group; default: all
 	Gateways int // default 1
 
 	OtherSizes map[grid.GroupID]int        // see provision.Spec

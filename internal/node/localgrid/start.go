@@ -170,7 +170,7 @@ func (g *Grid) provision() (err error) {
 	}
 	host, port := chooseAddress()
 	g.plan, err = provision.Create(o.Dir, provision.Spec{
-		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), Runners: o.Runners, OtherSizes: o.OtherSizes, OldDisks: o.OldDisks, Furnish: o.Furnish,
+		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OtherSizes: o.OtherSizes, OldDisks: o.OldDisks, Furnish: o.Furnish,
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
@@ -185,9 +185,6 @@ func (g *Grid) checkShape() error {
 	o, t := g.options, &g.plan.Grid
 	if !g.plan.Local() {
 		return fmt.Errorf("%s was provisioned for other machines, which each run `meridian node`", o.Dir)
-	}
-	if runners := cmp.Or(t.Runners[0], t.Size(0)); cmp.Or(o.Runners, runners) != runners {
-		return fmt.Errorf("%s holds a grid whose first groups have %d runners, and a group keeps its number: leave it out to restart the grid, or add a group with another", o.Dir, runners)
 	}
 	groups, gateways := len(t.Groups()), len(t.Group(grid.Gateways))
 	if cmp.Or(o.Groups, groups) != groups || cmp.Or(o.Replicas, t.DefaultSize) != t.DefaultSize || cmp.Or(o.Gateways, gateways) != gateways {

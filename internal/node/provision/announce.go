@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -20,7 +19,7 @@ import (
 
 // AddGroupRequest describes a group to the registry.
 func AddGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRequest {
-	request := &apiv1.AddGroupRequest{Group: uint32(group), Runners: uint32(t.Runners[group])}
+	request := &apiv1.AddGroupRequest{Group: uint32(group)}
 	for _, m := range t.Group(group) {
 		request.Addresses = append(request.Addresses, m.Address)
 	}
@@ -112,9 +111,6 @@ func (p *Plan) CatchUp(listed *apiv1.DirectoryResponse, replacing ...grid.NodeID
 	for _, group := range theirs.Groups() {
 		if len(p.Grid.Group(group)) == 0 { // the registry lists all members of a group that was added
 			p.Grid.SetSize(group, len(theirs.Group(group)))
-			if i := slices.IndexFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(group) }); i >= 0 {
-				_ = p.Grid.SetRunners(group, int(listed.Groups[i].Runners)) // Check has the error
-			}
 		}
 	}
 	for _, m := range theirs.Members {

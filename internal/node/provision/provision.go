@@ -77,8 +77,6 @@ type Settings struct {
 // A Spec describes a new grid.
 type Spec struct {
 	Groups, Replicas int
-	// Runners is how many replicas of each group run its entries, or 0 for all.
-	Runners int
 	// OtherSizes has the groups that are not to have that many replicas.
 	OtherSizes map[grid.GroupID]int
 	// OldDisks is how many old disks a group tolerates when most of it restarts at once. Nil means a whole minority.
@@ -142,8 +140,6 @@ func Create(dir string, s Spec) (*Plan, error) {
 			group = grid.GroupID(n - 1)
 		}
 		if err := p.placeGroup(group, cmp.Or(s.OtherSizes[group], s.Replicas), s.Hosts, len(p.Grid.Members)); err != nil {
-			return nil, err
-		} else if err := p.Grid.SetRunners(group, s.Runners); err != nil {
 			return nil, err
 		}
 	}
@@ -263,7 +259,6 @@ func (p *Plan) Reload() error {
 	if !bytes.Equal(now.key.Encode(), p.key.Encode()) {
 		return fmt.Errorf("the tokens of the grid in %s have been ended meanwhile: try again", p.dir)
 	}
-	p.Grid.Runners = now.Grid.Runners
 	p.Grid.Members, p.Grid.OtherSizes, p.Taken, p.Removed = now.Grid.Members, now.Grid.OtherSizes, now.Taken, now.Removed
 	return nil
 }
@@ -298,19 +293,12 @@ func (p *Plan) Folder(id grid.NodeID) topology.Folder {
 // AddGroup provisions the founders of one more group, on some hosts. As with
 // Replace, nothing is written unless approve accepts it.
 func (p *Plan) AddGroup(hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
-	return p.AddGroupOf(Shape{Replicas: p.Grid.DefaultSize}, hosts, approve)
+	return p.AddGroupOf(p.Grid.DefaultSize, hosts, approve)
 }
 
-// A Shape is what is fixed when a group is made.
-type Shape struct {
-	Replicas int
-	Runners  int // 0 for all
-}
-
-// AddGroupOf is AddGroup for a group of any shape.
-func (p *Plan) AddGroupOf(shape Shape, hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
-	replicas := shape.Replicas
-	if err := cmp.Or(topology.CheckSize(replicas), topology.CheckRunners(replicas, shape.Runners)); err != nil {
+// AddGroupOf is AddGroup for a group of any size.
+func (p *Plan) AddGroupOf(replicas int, hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
+	if err := topology.CheckSize(replicas); err != nil {
 		return 0, err
 	}
 	group := slices.Max(p.Grid.Groups()) + 1
@@ -324,7 +312,7 @@ func (p *Plan) AddGroupOf(shape Shape, hosts []string, approve func(grid.GroupID
 	if err := p.checkFree(members); err != nil {
 		return 0, fmt.Errorf("%w, though the plan has no group %v: bring back the newest %s, or move that away", err, group, planFile)
 	}
-	if err := cmp.Or(p.placeGroup(group, replicas, hosts, 0), p.Grid.SetRunners(group, shape.Runners), p.Grid.Check()); err != nil {
+	if err := cmp.Or(p.placeGroup(group, replicas, hosts, 0), p.Grid.Check()); err != nil {
 		return 0, err
 	}
 	if approve != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // simulated are the packages whose bounds and timeouts belong in this one.
-var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/topics replica replica/catchup replica/consensus replica/queries replica/roles replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
+var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/topics replica replica/catchup replica/consensus replica/queries replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
 	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
 	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/instances statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
@@ -47,7 +47,6 @@ var fixed = map[string]string{
 	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
 		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
 	"topics': a layout, a price, or a weight":         `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes`,
-	"keepers': a part of a limit that seeds draw":     `roles.intervalPart roles.levelPart catchup.restPerDelta`,
 	"a real core's, of which the simulation has none": `host.yieldWork`,
 	"a lease's, which only real gateways have":        `router.renewals`,
 	"the autopilot's, which only scenarios run":       `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,

@@ -231,7 +231,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3912,8 +3912,6 @@ type ReplicaStatus struct {
 	MayErase uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
 	// While it is getting on with a catch-up, after it was erased for lack of space.
 	Squeeze       *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
-	Keeps         bool     `protobuf:"varint,880,opt,name=keeps,proto3" json:"keeps,omitempty"` // its machine is closed for its role, and applied is the index of its state on disk
-	Role          *Role    `protobuf:"bytes,881,opt,name=role,proto3" json:"role,omitempty"`    // from the leader instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4221,81 +4219,6 @@ func (x *ReplicaStatus) GetSqueeze() *Squeeze {
 	return nil
 }
 
-func (x *ReplicaStatus) GetKeeps() bool {
-	if x != nil {
-		return x.Keeps
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetRole() *Role {
-	if x != nil {
-		return x.Role
-	}
-	return nil
-}
-
-// A Role is what a leader tells a follower, in a group that has keepers: see package roles.
-type Role struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keeps         bool                   `protobuf:"varint,1,opt,name=keeps,proto3" json:"keeps,omitempty"`
-	Upstream      uint32                 `protobuf:"varint,2,opt,name=upstream,proto3" json:"upstream,omitempty"`
-	First         bool                   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Role) Reset() {
-	*x = Role{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Role) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Role) ProtoMessage() {}
-
-func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Role.ProtoReflect.Descriptor instead.
-func (*Role) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *Role) GetKeeps() bool {
-	if x != nil {
-		return x.Keeps
-	}
-	return false
-}
-
-func (x *Role) GetUpstream() uint32 {
-	if x != nil {
-		return x.Upstream
-	}
-	return 0
-}
-
-func (x *Role) GetFirst() bool {
-	if x != nil {
-		return x.First
-	}
-	return false
-}
-
 // A Delay is how long calls would wait for a replica if it led.
 type Delay struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -4311,7 +4234,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4246,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4259,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4395,7 +4318,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4330,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4343,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4477,7 +4400,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4412,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4425,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4544,7 +4467,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4479,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4492,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4599,7 +4522,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4534,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4547,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4676,7 +4599,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4611,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4624,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -5000,7 +4923,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +4935,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +4948,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Asker) GetAccount() string {
@@ -5059,7 +4982,7 @@ type EraQuestion struct {
 
 func (x *EraQuestion) Reset() {
 	*x = EraQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +4994,7 @@ func (x *EraQuestion) String() string {
 func (*EraQuestion) ProtoMessage() {}
 
 func (x *EraQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5007,7 @@ func (x *EraQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
 func (*EraQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EraQuestion) GetServices() []uint32 {
@@ -5106,7 +5029,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5041,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5054,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Eras) GetEras() []uint64 {
@@ -5166,7 +5089,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5101,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5114,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5218,7 +5141,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5230,7 +5153,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5166,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5272,7 +5195,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5207,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5220,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5333,7 +5256,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5268,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5281,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5409,7 +5332,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5344,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5357,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5523,7 +5446,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5535,7 +5458,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5548,7 +5471,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5570,7 +5493,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +5505,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +5518,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5633,7 +5556,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5568,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5581,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5712,7 +5635,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5724,7 +5647,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5737,7 +5660,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5760,7 +5683,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5772,7 +5695,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5785,7 +5708,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5826,7 +5749,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5761,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5774,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5878,7 +5801,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +5813,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +5826,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5931,7 +5854,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +5866,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5956,7 +5879,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5987,7 +5910,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +5922,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +5935,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -6071,7 +5994,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6083,7 +6006,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6096,7 +6019,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6160,7 +6083,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6095,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6108,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Report) GetError() string {
@@ -6319,7 +6242,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6331,7 +6254,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6344,7 +6267,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *News) GetThrough() uint64 {
@@ -6374,7 +6297,7 @@ type Health struct {
 	QueriesPerSecond float64                `protobuf:"fixed64,671,opt,name=queries_per_second,json=queriesPerSecond,proto3" json:"queries_per_second,omitempty"`
 	Zone             string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`
 	LeaderZone       string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
-	Role             string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, keeper, candidate or recovering
+	Role             string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
 	WaitingFor       string                 `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty if all is well
 	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                            // caught up, voting, and in touch with a leader
 	Term             uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
@@ -6402,7 +6325,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6414,7 +6337,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6427,7 +6350,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Health) GetQueries() uint64 {
@@ -6627,7 +6550,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6639,7 +6562,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6652,7 +6575,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6707,7 +6630,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6719,7 +6642,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6732,7 +6655,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6761,7 +6684,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6773,7 +6696,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6786,7 +6709,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6857,7 +6780,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6869,7 +6792,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6882,7 +6805,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -7108,7 +7031,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7120,7 +7043,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7133,7 +7056,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7178,7 +7101,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7190,7 +7113,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7203,7 +7126,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7260,7 +7183,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7195,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7208,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7364,7 +7287,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7376,7 +7299,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7389,7 +7312,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7432,7 +7355,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7444,7 +7367,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7457,7 +7380,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7494,7 +7417,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7506,7 +7429,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7519,7 +7442,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7562,7 +7485,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7574,7 +7497,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7587,7 +7510,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7623,7 +7546,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7635,7 +7558,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7648,7 +7571,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7686,7 +7609,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7698,7 +7621,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7711,7 +7634,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7774,7 +7697,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7786,7 +7709,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7799,7 +7722,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7933,7 +7856,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7945,7 +7868,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7958,7 +7881,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -8037,7 +7960,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8049,7 +7972,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8062,7 +7985,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -8111,7 +8034,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8123,7 +8046,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8136,7 +8059,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8458,7 +8381,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xef\n" +
+	"compaction\"\xab\n" +
 	"\n" +
 	"\rReplicaStatus\x12\"\n" +
 	"\froom_percent\x18\xaf\x02 \x01(\rR\vroomPercent\x12\x19\n" +
@@ -8508,14 +8431,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
 	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
-	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x12\x15\n" +
-	"\x05keeps\x18\xf0\x06 \x01(\bR\x05keeps\x12+\n" +
-	"\x04role\x18\xf1\x06 \x01(\v2\x16.meridian.control.RoleR\x04roleB\b\n" +
-	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14J\x04\bT\x10U\"N\n" +
-	"\x04Role\x12\x14\n" +
-	"\x05keeps\x18\x01 \x01(\bR\x05keeps\x12\x1a\n" +
-	"\bupstream\x18\x02 \x01(\rR\bupstream\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\xd4\x01\n" +
+	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueezeB\b\n" +
+	"\x06_reachJ\x04\bF\x10GJ\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\x13\x10\x14J\x04\bT\x10U\"\xd4\x01\n" +
 	"\x05Delay\x12\x1b\n" +
 	"\tcpu_nanos\x18\x01 \x01(\x03R\bcpuNanos\x12\x1d\n" +
 	"\n" +
@@ -8905,7 +8822,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -8954,59 +8871,58 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Overtime)(nil),               // 44: meridian.control.Overtime
 	(*DiskCredit)(nil),             // 45: meridian.control.DiskCredit
 	(*ReplicaStatus)(nil),          // 46: meridian.control.ReplicaStatus
-	(*Role)(nil),                   // 47: meridian.control.Role
-	(*Delay)(nil),                  // 48: meridian.control.Delay
-	(*Ping)(nil),                   // 49: meridian.control.Ping
-	(*SlowReplica)(nil),            // 50: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 51: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 52: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 53: meridian.control.Question
-	(*Asker)(nil),                  // 54: meridian.control.Asker
-	(*EraQuestion)(nil),            // 55: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 56: meridian.control.Eras
-	(*FateQuestion)(nil),           // 57: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 58: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 59: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 60: meridian.control.LogPage
-	(*LogRecord)(nil),              // 61: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 62: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 63: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 64: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 65: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 66: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 67: meridian.control.Timeline
-	(*Addresses)(nil),              // 68: meridian.control.Addresses
-	(*HandOver)(nil),               // 69: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 70: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 71: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 72: meridian.control.Report
-	(*News)(nil),                   // 73: meridian.control.News
-	(*Health)(nil),                 // 74: meridian.control.Health
-	(*Clock)(nil),                  // 75: meridian.control.Clock
-	(*GatewayClock)(nil),           // 76: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 77: meridian.control.Backlog
-	(*Load)(nil),                   // 78: meridian.control.Load
-	(*Leading)(nil),                // 79: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 80: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 81: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 82: meridian.control.LongWait
-	(*Pool)(nil),                   // 83: meridian.control.Pool
-	(*Refused)(nil),                // 84: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 85: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 86: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 87: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 88: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 89: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 90: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 91: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 92: meridian.v1.Class
-	(*v1.Exported)(nil),            // 93: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 94: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 95: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 96: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 97: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 98: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 99: meridian.v1.InstanceLoad
+	(*Delay)(nil),                  // 47: meridian.control.Delay
+	(*Ping)(nil),                   // 48: meridian.control.Ping
+	(*SlowReplica)(nil),            // 49: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 50: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 51: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 52: meridian.control.Question
+	(*Asker)(nil),                  // 53: meridian.control.Asker
+	(*EraQuestion)(nil),            // 54: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 55: meridian.control.Eras
+	(*FateQuestion)(nil),           // 56: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 57: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 58: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 59: meridian.control.LogPage
+	(*LogRecord)(nil),              // 60: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 61: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 62: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 63: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 64: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 65: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 66: meridian.control.Timeline
+	(*Addresses)(nil),              // 67: meridian.control.Addresses
+	(*HandOver)(nil),               // 68: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
+	(*Report)(nil),                 // 71: meridian.control.Report
+	(*News)(nil),                   // 72: meridian.control.News
+	(*Health)(nil),                 // 73: meridian.control.Health
+	(*Clock)(nil),                  // 74: meridian.control.Clock
+	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 76: meridian.control.Backlog
+	(*Load)(nil),                   // 77: meridian.control.Load
+	(*Leading)(nil),                // 78: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 81: meridian.control.LongWait
+	(*Pool)(nil),                   // 82: meridian.control.Pool
+	(*Refused)(nil),                // 83: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 91: meridian.v1.Class
+	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
+	(*v1.ClassMigration)(nil),      // 93: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 94: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 95: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 96: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 97: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 98: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -9042,13 +8958,13 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	92,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	93,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	94,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	93,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -9060,71 +8976,70 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	43,  // 48: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
 	41,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
 	45,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	48,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	49,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	52,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	51,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	47,  // 55: meridian.control.ReplicaStatus.role:type_name -> meridian.control.Role
-	48,  // 56: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	68,  // 57: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	69,  // 58: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	70,  // 59: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	71,  // 60: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	95,  // 61: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	65,  // 62: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	66,  // 63: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	62,  // 64: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	59,  // 65: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	58,  // 66: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	57,  // 67: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	55,  // 68: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	54,  // 69: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 70: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	90,  // 71: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	96,  // 72: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	64,  // 73: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 74: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 75: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	74,  // 76: meridian.control.Report.health:type_name -> meridian.control.Health
-	78,  // 77: meridian.control.Report.load:type_name -> meridian.control.Load
-	89,  // 78: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	97,  // 79: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	67,  // 80: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	63,  // 81: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	60,  // 82: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	98,  // 83: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 84: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	56,  // 85: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	73,  // 86: meridian.control.Report.news:type_name -> meridian.control.News
-	77,  // 87: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	75,  // 88: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	76,  // 89: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	82,  // 90: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	50,  // 91: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	50,  // 92: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	82,  // 93: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	75,  // 94: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	88,  // 95: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	87,  // 96: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	85,  // 97: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	86,  // 98: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	83,  // 99: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	83,  // 100: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	83,  // 101: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	84,  // 102: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	82,  // 103: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	81,  // 104: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	80,  // 105: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	79,  // 106: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 107: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	91,  // 108: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 109: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	99,  // 110: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	47,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	94,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	95,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
+	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
+	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	96,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	97,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	72,  // 85: meridian.control.Report.news:type_name -> meridian.control.News
+	76,  // 86: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	74,  // 87: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	75,  // 88: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	81,  // 89: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 90: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 91: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	81,  // 92: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	74,  // 93: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	87,  // 94: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	86,  // 95: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	84,  // 96: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	85,  // 97: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	82,  // 98: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	82,  // 99: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	82,  // 100: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	83,  // 101: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	81,  // 102: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	80,  // 103: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	79,  // 104: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	78,  // 105: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 106: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	90,  // 107: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 108: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	98,  // 109: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -9171,7 +9086,7 @@ func file_internal_protocol_control_control_proto_init() {
 	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[36].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[47].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -9189,17 +9104,17 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Eras)(nil),
 		(*Question_NewsAfter)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[55].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[64].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[72].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   86,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,18 +109,6 @@ func Majority(n int) int { return n/2 + 1 }
 // Minority is the most replicas that a group of n can do without.
 func Minority(n int) int { return n - Majority(n) }
 
-// MinRunners is the fewest replicas that run a group's entries: two that must agree, and one to spare.
-const MinRunners = 3
-
-// Witnesses returns how many of a group's replicas must have got the same state hash before a result leaves, if only some of them
-// run its entries while it is busy. With 0 runners, all do.
-func Witnesses(replicas, runners int) int {
-	if runners == 0 || runners >= replicas {
-		return Majority(replicas)
-	}
-	return min(Majority(replicas), max(runners, MinRunners)-1)
-}
-
 // Limits that clients and gateways have to know.
 const (
 	MaxReplicas     = 9        // in one group

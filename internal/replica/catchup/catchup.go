@@ -69,7 +69,7 @@ func (m Message) Ask() (Ask, bool) {
 	r := wire.Read(m.body)
 	a := Ask{
 		Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), Stable: r.Uint(),
-		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(), Keeps: r.Bool(),
+		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(),
 	}
 	return a, m.kind == kindAsk && r.Err() == nil
 }
@@ -98,7 +98,6 @@ type Ask struct {
 	AtLeast    uint64        // the lowest index that is of use
 	Stable     uint64        // a peer that has yet to reach this is behind too
 	WholeBytes int64         // the most that it would fetch of services that are sent whole, for want of a history
-	Keeps      bool          // see keeping.go
 
 	oldest, saved uint64 // the ends of its store's history
 	sampled       bool   // no peer has such a history, so it will judge a larger state by its sample
@@ -106,7 +105,7 @@ type Ask struct {
 
 func (a Ask) encode() []byte {
 	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.Stable), a.oldest), a.saved)
-	return wire.Bool(wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled), a.Keeps)
+	return wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled)
 }
 
 // commonStart returns the last checkpoint of a sender's history that lies within a receiver's, or 0.
@@ -127,7 +126,6 @@ type Offer struct {
 	Hold func()
 
 	history []uint64
-	written int64           // see Facts
 	spared  []store.SpaceID // see Facts
 	lacking []store.SpaceID
 	sample  sample
@@ -135,13 +133,13 @@ type Offer struct {
 }
 
 func (o Offer) encode() []byte {
-	return wire.Fixed(o.sample.append(appendList(appendList(appendList(wire.Uint(wire.Uint(nil, o.Index), o.written), o.history), o.spared), o.lacking)), o.audit)
+	return wire.Fixed(o.sample.append(appendList(appendList(appendList(wire.Uint(nil, o.Index), o.history), o.spared), o.lacking)), o.audit)
 }
 
 func decodeOffer(body []byte) (Offer, bool) {
 	r := wire.Read(body)
 	o := Offer{
-		Index: r.Uint(), written: int64(r.Uint()), history: readList[uint64](&r), spared: readList[store.SpaceID](&r), lacking: readList[store.SpaceID](&r),
+		Index: r.Uint(), history: readList[uint64](&r), spared: readList[store.SpaceID](&r), lacking: readList[store.SpaceID](&r),
 		sample: readSample(&r), audit: r.Fixed(),
 	}
 	return o, r.Err() == nil

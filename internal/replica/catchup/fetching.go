@@ -29,9 +29,6 @@ type Result struct {
 	Err    error         // of the last that was tried
 }
 
-// Passing reports whether it has failed only because the peer has gone, or has dropped its offer.
-func (r Result) Passing() bool { return r.Err == ErrLost || r.Err == errRefused }
-
 // The group goes on during a round, and a follower that has little time to spare makes up for that only slowly. So a round that has
 // taken more than a part of the allowed lag is followed by another, which is far shorter.
 const (
@@ -72,7 +69,7 @@ func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) 
 		f.finish(cmp.Or(r.Store.Rewind(), ErrLost))
 		return
 	}
-	f.take(offer, r.heardAt, r.keeping.install(r.Store))
+	f.take(offer, r.heardAt, r.Store.Install)
 	f.watch()
 }
 
@@ -121,7 +118,7 @@ func (f *fetching) watch() {
 		switch now := f.World.Elapsed(); {
 		case f.fetching != f:
 			return
-		case f.Limits.Patience.Reached(now-f.heardAt) || f.awaited(now):
+		case f.Limits.Patience.Reached(now - f.heardAt):
 			f.finish(ErrLost)
 		case now >= f.deadline:
 			f.finish(errSlow)
@@ -193,10 +190,7 @@ func (f *fetching) land() {
 	f.checkAudit()
 	f.Installed(f.offer.Index)
 	f.result.Rounds, f.heardAt = f.result.Rounds+1, f.World.Elapsed()
-	if f.keeping != nil {
-		f.keeping.last = f.install
-	}
-	if f.keeping != nil || f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
+	if f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
 		f.finish(nil)
 		return
 	}

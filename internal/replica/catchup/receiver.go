@@ -46,7 +46,6 @@ type Receiver struct {
 	restUntil time.Duration
 
 	fetching *fetching
-	keeping  *keeping // or nil
 }
 
 type stage uint8
@@ -62,7 +61,7 @@ const (
 func (r *Receiver) Seek(ask Ask) {
 	now := r.World.Elapsed()
 	history, err := r.Store.History()
-	if r.stage > asking || now < r.restUntil || err != nil || r.keeping == nil && r.Store.Pinned() { // a backup or a peer would lose what it is reading
+	if r.stage > asking || now < r.restUntil || err != nil || r.Store.Pinned() { // a backup or a peer would lose what it is reading
 		return
 	}
 	if r.Limits.Patience.Reached(now - r.soughtAt) {
@@ -82,9 +81,6 @@ func (r *Receiver) Seek(ask Ask) {
 }
 
 func (r *Receiver) node() grid.NodeID {
-	if r.keeping != nil {
-		return grid.NodeID{Group: r.Self.Group, Index: uint16(r.keeping.peer)}
-	}
 	return grid.NodeID{Group: r.Self.Group, Index: uint16((int(r.Self.Index) + 1 + r.peer%(r.Replicas-1)) % r.Replicas)}
 }
 
@@ -108,9 +104,7 @@ func (r *Receiver) end() {
 
 // turn asks the next peer. Once all have refused, it asks them again for a sample, and then rests.
 func (r *Receiver) turn() {
-	if r.end(); r.keeping != nil { // it asks the same again, at its next tick
-		return
-	}
+	r.end()
 	r.peer++
 	switch r.refusals++; {
 	case r.refusals < r.Replicas-1:
@@ -158,10 +152,6 @@ func (r *Receiver) consider(offer Offer) {
 		return
 	}
 	r.stage, r.refusals, r.sampled, r.heardAt = offered, 0, false, r.World.Elapsed()
-	if r.keeping != nil {
-		r.keep(offer)
-		return
-	}
 	peer, stay := r.node(), frame(kindStay, r.nonce)
 	offer.Hold = func() { r.World.Send(peer, grid.Urgent, stay) }
 	r.Offered(offer)

@@ -16,7 +16,6 @@ type Facts struct {
 	Stable       uint64
 	Takeovers    []uint64 // the indices of those that are not settled
 	StateBytes   int64    // about
-	Written      int64    // the services' total, as of that checkpoint
 	Unverified   bool     // a checkpoint waits for its entry to be committed or verified
 
 	// Spared lists the copies that depend on no entry of this group's log, so that a receiver can keep its own.
@@ -43,7 +42,6 @@ type Sender struct {
 type session struct {
 	peer    grid.NodeID
 	nonce   uint64
-	keeps   bool // the peer does
 	heardAt time.Duration
 	heldAt  time.Duration // when the checkpoint last was not waiting to be verified
 	wanted  uint64        // the lowest index of the checkpoint
@@ -118,8 +116,7 @@ func (s *Sender) pin(c *session, ask Ask, facts Facts) {
 		return
 	}
 	slices.Sort(facts.Spared)
-	c.keeps = ask.Keeps
-	c.snapshot, c.offer = snapshot, Offer{Index: snapshot.Index(), history: history, written: facts.Written, spared: facts.Spared, lacking: facts.Lacking}
+	c.snapshot, c.offer = snapshot, Offer{Index: snapshot.Index(), history: history, spared: facts.Spared, lacking: facts.Lacking}
 	if ask.sampled {
 		totals, err := snapshot.Totals()
 		if err != nil {
@@ -179,9 +176,7 @@ func (s *Sender) sendPage(c *session, f fetch) {
 	if s.session != c || c.fetch != f.number {
 		return
 	}
-	if !c.keeps {
-		world.Hurry(s.World) // its group has no slack until the peer is level
-	}
+	world.Hurry(s.World) // its group has no slack until the peer is level
 	read, err := c.read(f)
 	if err != nil {
 		s.Refuse(c.peer, Message{nonce: c.nonce})

@@ -120,7 +120,7 @@ func (n *Node) answersLag() bool {
 			current++
 		}
 	}
-	return current < cmp.Or(n.Witnesses, grid.Majority(n.Replicas))
+	return current < grid.Majority(n.Replicas)
 }
 
 func entryBytes(m *pb.Message) (bytes int) {

@@ -32,8 +32,6 @@ type Config struct {
 	Limits   *limits.Consensus
 	Vital    bool // other groups' calls wait for it, however little it has to do: see silence.go
 
-	Witnesses int // whose hashes a leader waits for; 0 for a majority
-
 	Log    *wal.Log
 	Memory Memory // of the node that last had this log in this process, if any
 	World  world.World

@@ -57,9 +57,6 @@ type Server struct {
 	lentAt    atomic.Int64
 	inbox     inbox
 
-	// Keeping says that the replica runs no entries, so that no puller waits for it to learn of a move.
-	Keeping atomic.Bool
-
 	// On Lane:
 	cursors  map[reader]cursor
 	pagers   map[uint64]*pager // by their windows' nonces
@@ -112,7 +109,7 @@ func (s *Server) answer(from grid.NodeID, f fetch) {
 				return s.serveKept(f, shelf)
 			} else if shelf.Sealed[f.move] != nil && from.Group == s.Self.Group {
 				return s.serveSealed(f, shelf)
-			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader && len(shelf.Offers) > 0 {
+			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
 				return page{verdict: unknown}
 			}
 			p := s.serveMove(f, shelf)
@@ -149,8 +146,6 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 		unwritten = nil
 	}
 	switch {
-	case !offered && s.Keeping.Load():
-		return page{verdict: busy}
 	case !offered:
 		return page{verdict: unknown}
 	case shelf.Leading && !f.insist:

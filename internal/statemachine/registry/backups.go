@@ -85,7 +85,7 @@ func (r *Registry) Restored(restore machine.Restore) {
 		if signature, signed := restore.Retirements[g.Id]; signed {
 			g.Signature = signature
 		}
-		g.Replicas, g.Runners = 0, 0
+		g.Replicas = 0
 	}
 	r.showLosses()
 	r.holdEgress()

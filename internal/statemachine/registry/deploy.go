@@ -143,10 +143,10 @@ func (r *Registry) vetNewServices(c *request.Command, services []*apiv1.NewServi
 }
 
 // place returns a group for each service: the one that it names, or else the emptiest of the largest that isn't down and has room for the module.
-// A smaller or laxer group never stands in for those, since nobody would notice that the service has fewer copies or witnesses than others.
+// A smaller group never stands in for those, since nobody would notice that the service has fewer copies than others.
 func (r *Registry) place(c *request.Command, services []*apiv1.NewService, module []byte, partitions bool) ([]uint32, error) {
-	most := r.greatestStrength(nil)
-	open, room := r.openGroups(most), r.roomFor(c, nil)
+	largest := r.largestSize(nil)
+	open, room := r.openGroups(largest), r.roomFor(c, nil)
 	if up := slices.DeleteFunc(slices.Clone(open), func(g *record.Group) bool { return slices.Contains(c.Down, g.Id) }); len(up) > 0 {
 		open = up
 	}
@@ -162,10 +162,8 @@ func (r *Registry) place(c *request.Command, services []*apiv1.NewService, modul
 	room.Avoid, room.Evenly = c.Avoid, partitions
 	places, err := room.Place(named, open, module)
 	if refusal, ok := errors.AsType[*request.Refusal](err); ok && slices.Contains(named, nil) &&
-		slices.ContainsFunc(r.openGroups(strength{}), func(g *record.Group) bool { return r.size(g) < most.replicas }) {
-		err = request.Refuse(refusal.Code, "%v. Groups of fewer than %d replicas get a service only if you name them", err, most.replicas)
-	} else if ok && slices.Contains(named, nil) && len(r.openGroups(strength{})) > len(r.openGroups(most)) {
-		err = request.Refuse(refusal.Code, "%v. Groups with fewer runners get a service only if you name them", err)
+		slices.ContainsFunc(r.openGroups(0), func(g *record.Group) bool { return r.size(g) < largest }) {
+		err = request.Refuse(refusal.Code, "%v. Groups of fewer than %d replicas get a service only if you name them", err, largest)
 	}
 	return places, err
 }

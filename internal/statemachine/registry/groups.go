@@ -2,7 +2,6 @@ package registry
 
 import (
 	"cmp"
-	"math"
 	"net"
 	"slices"
 	"time"
@@ -79,45 +78,18 @@ func (r *Registry) size(g *record.Group) (replicas uint32) {
 // largestSize returns that of the largest group, besides one, that is meant to stay. It may be down or full just now.
 func (r *Registry) largestSize(besides *record.Group) (replicas uint32) {
 	for _, g := range r.state.Groups {
-		if g != besides && stays(g) {
+		if g != besides && !g.Retired && !g.Condemned && !g.Draining {
 			replicas = max(replicas, r.size(g))
 		}
 	}
 	return replicas
 }
 
-// A strength is what a group's services can rely on.
-type strength struct {
-	replicas  uint32
-	witnesses int // see grid.Witnesses
-}
-
-func (r *Registry) strengthOf(g *record.Group) strength {
-	return strength{r.size(g), grid.Witnesses(int(r.size(g)), int(g.Runners))}
-}
-
-// greatestStrength returns that of the strictest of the largest groups that are meant to stay, besides one. None is asked for more than that one has.
-func (r *Registry) greatestStrength(besides *record.Group) (most strength) {
-	own := strength{math.MaxUint32, math.MaxInt}
-	if besides != nil {
-		own = r.strengthOf(besides)
-	}
-	most.replicas = min(own.replicas, r.largestSize(besides))
-	for _, g := range r.state.Groups {
-		if s := r.strengthOf(g); g != besides && stays(g) && s.replicas >= most.replicas {
-			most.witnesses = max(most.witnesses, min(own.witnesses, s.witnesses))
-		}
-	}
-	return most
-}
-
-func stays(g *record.Group) bool { return !g.Retired && !g.Condemned && !g.Draining }
-
-// openGroups returns the groups of at least some strength that take services, and of those the ones that answer, if any do.
-func (r *Registry) openGroups(least strength) []*record.Group {
+// openGroups returns the groups of at least some size that take services, and of those the ones that answer, if any do.
+func (r *Registry) openGroups(replicas uint32) []*record.Group {
 	var open, answering []*record.Group
 	for _, g := range r.state.Groups {
-		if s := r.strengthOf(g); r.takesServices(g.Id) == nil && (s.replicas == 0 || s.replicas >= least.replicas && s.witnesses >= least.witnesses) {
+		if size := r.size(g); r.takesServices(g.Id) == nil && (size == 0 || size >= replicas) {
 			open = append(open, g)
 			if !r.silent(g.Id) {
 				answering = append(answering, g)
@@ -200,13 +172,8 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		return nil, conflict("the grid has a group %d already, of %d replicas and not %d", add.Group, size, given)
 	}
 	size = cmp.Or(size, uint32(len(add.Addresses)))
-	if add.Runners != 0 && (add.Runners < grid.MinRunners || add.Runners >= size) {
-		return nil, invalid("a group that has keepers has at least %d runners, and fewer than its %d replicas: not %d", grid.MinRunners, size, add.Runners)
-	}
 	if known {
-		if g := r.state.Groups[i]; g.Replicas == 0 {
-			g.Replicas, g.Runners = size, add.Runners
-		}
+		r.state.Groups[i].Replicas = size
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	replicas := make([]*apiv1.Replica, len(add.Addresses))
@@ -225,7 +192,7 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	r.sendRows() // or the new group would get this entry's rows twice
-	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group, Replicas: size, Runners: add.Runners})
+	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group, Replicas: size})
 	r.sendTable(add.Group, 0)
 	r.tellDeedKey(add.Group)
 	r.giveBudget(r.state.Groups[i], r.state.ModuleBudget)
@@ -323,7 +290,7 @@ func (r *Registry) setDraining(c *request.Command, d *apiv1.DrainRequest) error 
 	if err := checkAsOf(c, g.DrainingAsOf, "group %d", g.Id); err != nil && g.Draining == d.Undo {
 		return err
 	}
-	heirs := slices.DeleteFunc(r.openGroups(strength{}), func(heir *record.Group) bool { return heir == g })
+	heirs := slices.DeleteFunc(r.openGroups(0), func(heir *record.Group) bool { return heir == g })
 	switch {
 	case g.Condemned:
 		return conflict("group %d is being retired: run meridian retire %[1]d --dead again", g.Id)
@@ -395,7 +362,7 @@ func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
 func (r *Registry) directory() *apiv1.DirectoryResponse {
 	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
 	for _, g := range r.state.Groups {
-		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup, Signature: g.Signature, Replicas: r.size(g), Runners: g.Runners})
+		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired, Backup: g.Backup, Signature: g.Signature, Replicas: r.size(g)})
 	}
 	return d
 }

@@ -193,7 +193,7 @@ func (r *Registry) abandon(c *request.Command, g *record.Group) (lost []uint32, 
 
 // heirOf returns who would get a dead group's deleted services, or why it can't be retired. With none of those, that may be nobody.
 func (r *Registry) heirOf(g *record.Group) (*record.Group, error) {
-	heirs := slices.DeleteFunc(r.openGroups(strength{}), func(heir *record.Group) bool { return heir == g })
+	heirs := slices.DeleteFunc(r.openGroups(0), func(heir *record.Group) bool { return heir == g })
 	switch {
 	case len(heirs) > 0:
 		return heirs[0], nil

@@ -65,7 +65,7 @@ func (r *Registry) planRevivals(c *request.Command, g *record.Group) (revivals [
 			byModule[string(s.Module)] = append(byModule[string(s.Module)], s)
 		}
 	}
-	room, heirs := r.room(), slices.DeleteFunc(r.openGroups(r.greatestStrength(g)), func(heir *record.Group) bool { return heir == g })
+	room, heirs := r.room(), slices.DeleteFunc(r.openGroups(min(r.size(g), r.largestSize(g))), func(heir *record.Group) bool { return heir == g })
 	if fit := slices.DeleteFunc(slices.Clone(heirs), func(heir *record.Group) bool { return slices.Contains(c.Down, heir.Id) }); len(fit) > 0 {
 		heirs = fit
 	}

@@ -34,30 +34,3 @@ func TestNewServicesGoToTheLargestGroupsThatAreToStay(t *testing.T) {
 	h.want("", `drain{group:1}`, "")
 	deploy("", `address:"e"`, "2 3")
 }
-
-func TestNewServicesGoToTheStrictestOfTheLargestGroups(t *testing.T) {
-	h := tenancy{newHarness(t, true), t}
-	add := func(group, runners int, refusal string) {
-		t.Helper()
-		h.want("", fmt.Sprintf(`add_group{group:%d runners:%d addresses:["g%[1]d:1", "g%[1]d:2", "g%[1]d:3", "g%[1]d:4", "g%[1]d:5"]}`, group, runners), refusal)
-	}
-	add(0, 2, "at least 3 runners")
-	add(0, 5, "fewer than its 5 replicas")
-	add(0, 3, "")
-	add(0, 0, "") // a group keeps its number
-	add(1, 4, "") // of which a majority must agree
-	deploy := func(service, want string) {
-		t.Helper()
-		h.want("", fmt.Sprintf(`deploy{module{code:"code"} services{%s}}`, service), "")
-		listed := new(apiv1.DirectoryResponse)
-		must(0, h.query(&request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed))(t)
-		if got := fmt.Sprint(listed.Groups[0].Services, listed.Groups[1].Services); got != want || listed.Groups[0].Runners != 3 {
-			t.Fatalf("after %s the groups are %v, and should have %s services", service, listed.Groups, want)
-		}
-	}
-	deploy(`address:"a"`, "0 1")
-	deploy(`address:"b"`, "0 2")
-	deploy(`address:"c" group:0`, "1 2")
-	h.want("", `drain{group:1}`, "")
-	deploy(`address:"d"`, "2 2")
-}

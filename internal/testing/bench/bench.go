@@ -27,10 +27,9 @@ import (
 
 // A Mode says how a run differs from its workload.
 type Mode struct {
-	Control   bool `json:"control"`           // run it again with no moves or faults
-	Autopilot bool `json:"autopilot"`         // leave the orders out, and switch the autopilot on
-	Staged    bool `json:"staged"`            // stage each service's first move before the traffic
-	Runners   int  `json:"runners,omitempty"` // in each group; 0 for all
+	Control   bool `json:"control"`   // run it again with no moves or faults
+	Autopilot bool `json:"autopilot"` // leave the orders out, and switch the autopilot on
+	Staged    bool `json:"staged"`    // stage each service's first move before the traffic
 }
 
 // Options say how to run a plan.

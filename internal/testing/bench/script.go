@@ -84,7 +84,7 @@ func (s *Script) Prepare(ctx context.Context, dir string, p Preparation) (err er
 		run := ScriptRun{Name: strings.TrimSuffix(filepath.Base(file), filepath.Ext(file))}
 		run.Generators, run.Nodes = p.Hosts.place(plan, p.Gateways)
 		s.Runs = append(s.Runs, run)
-		if err := localgrid.Provision(runPath(dir, i+1, gridFolder), run.Nodes, s.Mode.Runners, s.Port+1); err != nil {
+		if err := localgrid.Provision(runPath(dir, i+1, gridFolder), run.Nodes, s.Port+1); err != nil {
 			return err
 		}
 		text, err := os.ReadFile(file)

@@ -75,7 +75,7 @@ func (t *trial) start(ctx context.Context) (err error) {
 	}
 	t.Say("starting %d groups of %d and their registry", size.Groups, size.Replicas)
 	t.grid, err = t.starter(ctx, t.name, localgrid.Options{
-		Binary: t.Binary, Groups: size.Groups, Replicas: size.Replicas, Runners: t.Runners, Cores: size.Cores, Zones: size.Zones, Gateways: t.Gateways,
+		Binary: t.Binary, Groups: size.Groups, Replicas: size.Replicas, Cores: size.Cores, Zones: size.Zones, Gateways: t.Gateways,
 	})
 	return err
 }

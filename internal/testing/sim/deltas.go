@@ -35,7 +35,6 @@ func (m *member) followDelta(event string) {
 	if event == "delta didn't add up" && !m.group.wrongState {
 		s.fail("the changes that replica %v was sent were incomplete, though nothing has changed a state behind its checksums", m.id)
 	}
-	m.followKeeper(event)
 	atAStep := event == "delta begun" || event == "delta installed"
 	if !atAStep || !s.seeksDeltas() || !s.Chance(0.1) {
 		return

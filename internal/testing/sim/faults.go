@@ -440,9 +440,6 @@ func (s *simulation) diverge(m *member) func() {
 	if !m.running() || m.id.Group == grid.Registry || !m.agrees() || !m.group.tolerates([]*member{m}, true) {
 		return nil
 	}
-	if !m.group.outvotes(s.setup.runnersOf(m.id.Group)) {
-		return nil
-	}
 	m.stray.armed, m.stray.stubborn = true, s.setup.stubborn
 	return m.disarm
 }

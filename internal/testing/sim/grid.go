@@ -107,7 +107,6 @@ func (s *simulation) startGateway(g *gateway) {
 
 // boot founds the grid, and waits until the registry knows every group.
 func (s *simulation) boot() {
-	s.drawKeepers()
 	s.mixSizes()
 	s.say("%v", s.setup)
 	s.say("limits: %v", s.setup.drawn)

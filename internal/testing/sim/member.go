@@ -88,7 +88,7 @@ func (m *member) disarm() {
 
 func (m *member) config() replica.Config {
 	return replica.Config{
-		Self: m.id, Replicas: m.s.setup.sizeOf(m.id.Group), Runners: m.s.setup.runnersOf(m.id.Group), Sizes: m.s.knownSizes(), OldDisks: m.group.oldDisks,
+		Self: m.id, Replicas: m.s.setup.sizeOf(m.id.Group), Sizes: m.s.knownSizes(), OldDisks: m.group.oldDisks,
 		Zone: m.s.setup.zoneOf(m.id), Preferred: m.s.setup.preferred(m.id),
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,

@@ -15,7 +15,6 @@ import (
 type setup struct {
 	groups, replicas, gateways int
 	sizes                      []int // of the groups that run services, in turn, if those differ: see sizes.go
-	runners                    []int // likewise, if any has keepers: see keepers.go
 	oneOldDisk                 bool  // the operator has chosen that, in place of a whole minority
 	zoning
 	stubborn bool                  // a replica that diverges does so again each time that it runs the same entry
@@ -61,9 +60,6 @@ func (s setup) String() string {
 	text := fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
 	if s.sizes != nil {
 		text = fmt.Sprintf("%d groups of %v in turn, a registry of %d, %d gateways", s.groups, s.sizes, s.replicas, s.gateways)
-	}
-	if s.runners != nil {
-		text += fmt.Sprintf(", runners %v", s.runners)
 	}
 	if s.oneOldDisk {
 		text += ", --old-disks 1"

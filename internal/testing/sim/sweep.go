@@ -28,7 +28,6 @@ type Sweep struct {
 	Classes  bool // see RunClasses
 	Egress   bool // see RunEgress
 	Topics   bool // see RunTopics
-	Runners  bool // with any of those: the seeds are counted from FirstKeepersSeed
 	Workers  int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
@@ -97,9 +96,6 @@ func (w Sweep) runLabelled(ctx context.Context, seed uint64) (result Result) {
 
 // RunSeed runs one seed of the sweep's kind.
 func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
-	if w.Runners && seed < FirstKeepersSeed {
-		seed += FirstKeepersSeed
-	}
 	if w.Wide {
 		return RunWide(ctx, seed, log)
 	} else if w.Rollouts {

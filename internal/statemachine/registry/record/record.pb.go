@@ -465,7 +465,6 @@ type Group struct {
 	Signature        []byte                 `protobuf:"bytes,360,opt,name=signature,proto3" json:"signature,omitempty"` // likewise
 	Id               uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Replicas         uint32                 `protobuf:"varint,870,opt,name=replicas,proto3" json:"replicas,omitempty"` // see Registry.size
-	Runners          uint32                 `protobuf:"varint,880,opt,name=runners,proto3" json:"runners,omitempty"`   // see v1.Group
 	Services         uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"`   // not counting deleted ones
 	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	Retired          bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
@@ -547,13 +546,6 @@ func (x *Group) GetId() uint32 {
 func (x *Group) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
-	}
-	return 0
-}
-
-func (x *Group) GetRunners() uint32 {
-	if x != nil {
-		return x.Runners
 	}
 	return 0
 }
@@ -2191,13 +2183,12 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xe0\x06\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xc5\x06\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
-	"\breplicas\x18\xe6\x06 \x01(\rR\breplicas\x12\x19\n" +
-	"\arunners\x18\xf0\x06 \x01(\rR\arunners\x12\x1a\n" +
+	"\breplicas\x18\xe6\x06 \x01(\rR\breplicas\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x123\n" +

@@ -356,7 +356,7 @@ var mutants = []mutant{
 	}}},
 	{"leader-needs-no-witnesses", []edit{{
 		"internal/replica/verification.go",
-		"agreed[len(agreed)-r.witnesses()]",
+		"agreed[len(agreed)-majority]",
 		"agreed[len(agreed)-1]",
 	}}},
 	{"count-an-entry-before-its-commit", []edit{{
