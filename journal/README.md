@@ -153,6 +153,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 
 - [rules-of-time-and-recovery](rules-of-time-and-recovery.md): the mechanisms behind the promises on clocks, old disks and lost copies, on one page.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
+- [runners-and-keepers](runners-and-keepers.md): three replicas run a busy group's entries and four take deltas, or a leader runs none. Both were built and rejected.
 - [catching-up-by-a-delta](catching-up-by-a-delta.md): a follower that is far behind takes a peer's changes, and doesn't run the log.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [catching-up-in-spare-time](catching-up-in-spare-time.md): why calls waited for seconds when a lost zone came back.
