@@ -5,7 +5,7 @@
 **The idea.** While a group is busy, only a few replicas, its *runners*, run the entries. The others, its *keepers*, hold the log, vote, and copy a runner's state. With three runners two hashes must agree, which weakens D50, so it would be an operator's choice: `--runners 3`.
 It was to stay only if it carried 1.4 times the default's calls, and met the targets for waits. Among those: a second when two runners are lost at once.
 
-**The result: it was built whole, and taken out again.** It carries the calls. But at that rate two lost runners stopped their group for 1,155, 1,212 and 936 ms, where the default takes under 400. Orders also take from 1.4 to 3.8 times as long.
+**The result: it was built whole, and taken out again.** It carries the calls. But at that rate two lost runners stopped their group for 1,155, 1,212 and 936 ms, where the default takes under 400. Orders also take from 1.25 to 3.8 times as long.
 It is a near miss, and [one cause is our own](#what-to-try-first). A leader that runs no entries was rejected by a wider margin.
 
 The commit "Let only some replicas of a group run its entries" has the feature, with its model, simulation, mutants, flags and manual. "Try keepers that take tables" has the experiments that came before it. Each is taken out by the next commit.
@@ -96,7 +96,7 @@ That would not pay for a leader that has no state for moves, questions or its ow
 
 ## What was checked
 
-Of 1,120 seeds with keepers, of all kinds and on three builds, two failed. Neither seems to come from keepers, and neither was reproduced without them.
+Of 1,110 seeds with keepers, of all kinds and on three builds, two failed. Neither seems to come from keepers, and neither was reproduced without them.
 
 - An egress seed: a backup had a session's first call, and the next five were lost with their group. After `stale_era` the simulation's client kept its number, and was told `gap` for ever.
 - A rollout seed: a group of seven switched builds with one replica lost, and three that had restarted just before. It then waited for `trust-disks`, which the simulation didn't give.
