@@ -13,6 +13,9 @@ const (
 	// first lenientChunks even hot records go, so a cache that is hot all over still makes room.
 	sweepChunks   = 16
 	lenientChunks = 6
+	// trimRecords take about a millisecond to sweep. Copies that arrive take whatever Trim frees, and sweepChunks of small records
+	// would make each entry several times as long. See journal/calls-before-an-order.md.
+	trimRecords = 4 << 10
 )
 
 // A cache holds recently used pairs, and all that have been written since the last finished
@@ -313,12 +316,13 @@ func (c *cache) mustKeep() int {
 }
 
 // sweep empties a chunk: records that stay go to the ring's tail, and the rest are summarized or forgotten.
-func (c *cache) sweep(number int, keepHot bool) {
+func (c *cache) sweep(number int, keepHot bool) (records int) {
 	c.sweeps++
 	c.vacancies = vacancies{}
 	inCheckpoint, space, dropped := false, SpaceID(0), false
 	for p := range c.placesOf(number, c) {
 		r := p.record
+		records++
 		inCheckpoint = inCheckpoint || c.isFrozen(r) && c.frozen.changes[r.change].address == p.address
 		if r.dead {
 			continue
@@ -330,7 +334,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 			r.usedIn = 0
 			c.enqueue(&c.values, number)
 			c.count(&c.values, r.needed())
-			return
+			return records
 		case stays:
 			moved := c.replace(p, r.space, r.key(), r.value())
 			moved.epoch, moved.change, moved.absent, moved.kind, moved.digest = r.epoch, r.change, r.absent, r.kind, r.digest
@@ -348,6 +352,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 	} else {
 		c.free(number)
 	}
+	return records
 }
 
 // freeze starts a checkpoint of the dirty records.

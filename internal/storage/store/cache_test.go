@@ -177,3 +177,25 @@ func TestAStateManyTimesTheCacheIsRewrittenWithoutReadingTheDisk(t *testing.T) {
 		t.Fatal("no write met a summary")
 	}
 }
+
+// Copies of small values kept a full cache short of room, and each entry then swept 4 MiB of them.
+func TestTrimSweepsFewSmallRecordsAtOnce(t *testing.T) {
+	const budget = 32 << 20
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: budget})
+	must(t, err)
+	defer s.Close()
+	space := SpaceID(1).In(1)
+	for n := 0; s.room.free() > budget/16; n++ {
+		if s.WantsMemory() {
+			s.Provide()
+		}
+		s.Get(space, benchKey(nil, n))
+	}
+	s.room.bytes.Add(budget / 4) // as copies would
+	defer s.room.bytes.Add(-budget / 4)
+	c := s.partOf(space).cache
+	before := c.index.len()
+	if s.Trim(); c.index.len() == before || before-c.index.len() > 3*trimRecords {
+		t.Errorf("it has evicted %d of %d records", before-c.index.len(), before)
+	}
+}

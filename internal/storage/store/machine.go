@@ -205,7 +205,7 @@ func (s *Store) Trim() {
 	for _, in := range s.parts {
 		in.cache.compactSummaries()
 	}
-	for swept := 0; swept < sweepChunks && shared.free() < shared.budget/64; swept++ {
+	for swept, records := 0, 0; swept < sweepChunks && records < trimRecords && shared.free() < shared.budget/64; swept++ {
 		var oldest *cache
 		var queue *chunkQueue
 		var oldestAge int64
@@ -217,7 +217,7 @@ func (s *Store) Trim() {
 		if oldest == nil {
 			return
 		}
-		oldest.sweep(oldest.takeOldest(queue), swept < lenientChunks)
+		records += oldest.sweep(oldest.takeOldest(queue), swept < lenientChunks)
 	}
 }
 
