@@ -46,6 +46,14 @@ Quiet, with both changes, shortened, and not in turns with an earlier build. **N
 | `storm` | 5.2 | 1,437 | | the paused leader's successor, with a backlog |
 | `peak-freeze --control`, five moves | | 43; the control 24 | 1.0× | |
 
+## Entries evicted for the copies
+
+In `upheaval 9005`, whose values are of 32 and 96 B, the cache is full. Arriving copies are cached in the little room that `Trim` keeps free, so entries had to free it again, by up to 16 chunks each. Locally that was a quarter of the machine lane's time in the order.
+It swept 4.9 million records in 518 entries, at 130 ns each: 25,000 in one of ten, and up to 49,000, which is 6.5 ms. Now an entry stops after the chunk in which it reaches 4,096.
+
+That spreads the work, and saves none: 0.77 s against 0.64. **Its gain in waits is not measured.** The one local run with it had a stall of 92 ms and two without had 54 and 49, but the machine was far busier in the first, whose median before the order was 14 to 18 ms against 6.
+To save the work, evict the services that have just left first. They stay in the cache for 35 s, and the ring moves hot records round them.
+
 ## Rejected
 
 | option | result |

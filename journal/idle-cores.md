@@ -23,6 +23,18 @@ The disks were in memory, and the machine was busy. Each figure is of one run.
 - **Spacing.** A sender that was level asked for no rest, got a whole window at once, and then asked for a rest that it couldn't make up for. It used 22% of the time where its share was 40%.
 - **The charge.** One page that waited behind a long entry was charged 120 ms, and so cost a quarter of a second.
 
+## On separate machines
+
+`eight-groups`, with a virtual machine of two cores for each replica. One run each, and not on the same machines: the followers were denied 0.24 cores in the first, and 0.11 in the second. So not all of the gain is this page's.
+
+| | a518d950 | with these changes |
+|---|---|---|
+| 498 moves; the hottest service; the move of 3.7 GiB | 53; 28; 106 s | 14.5; 17; 70 s |
+| the median call: before the order; in its first two seconds | 59 to 72; 194 and 228 ms | 39 to 47; 95 and 81 ms |
+| the longest stall | 723 ms | 378 ms |
+
+The large copy's receivers then had a share of 70%, and used it: writing took 9 ms for each MiB. They still had 0.5 cores idle, which one lane can't use. The first seconds' waits were not traced.
+
 ## Not chosen
 
 | option | why not |
