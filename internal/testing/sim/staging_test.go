@@ -29,9 +29,18 @@ func (s *simulation) stateOf(id uint64) *apiv1.Move {
 
 // countPages adds up the pages that go from one group to another.
 func (s *simulation) countPages() (bytes *int) {
+	return s.countPagesIf(func(from, to grid.NodeID) bool { return from.Group != to.Group })
+}
+
+// countFetched adds up the pages that a group's replicas get, from a source or from each other.
+func (s *simulation) countFetched(id grid.GroupID) (bytes *int) {
+	return s.countPagesIf(func(_, to grid.NodeID) bool { return to.Group == id })
+}
+
+func (s *simulation) countPagesIf(counts func(from, to grid.NodeID) bool) (bytes *int) {
 	tap, bytes := s.Tap, new(int)
 	s.Tap = func(from, to grid.NodeID, frame []byte) {
-		if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage && from.Group != to.Group {
+		if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage && counts(from, to) {
 			*bytes += len(frame)
 		}
 	}
@@ -58,7 +67,7 @@ func TestAStagedCopyOutlivesRestartsAndElectionsAndIsNotFetchedAgain(t *testing.
 		s.fill(mover, stateBytes)
 		s.awaitCalls()
 		stop := s.keepCalling(mover, 20*time.Millisecond, rewriting)
-		id, fetched := s.stage(mover, 1), s.countPages()
+		id, fetched := s.stage(mover, 1), s.countFetched(1)
 		for _, g := range s.allGroups() {
 			s.cutPower(g.members)()
 			s.await(waitLimit, s.unreadyReplicas)
@@ -162,10 +171,9 @@ func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T
 			m.excused = true
 			m.damageLiveCopy(id)
 		}
-		fetched, passed := s.countPages(), s.countPassed()
-		s.await(3*waitLimit, func() string {
-			return unless(*fetched+passed[0]+passed[1]+passed[2] > 3*900<<10, "the damage has not been found")
-		})
+		fetched := s.countFetched(1)
+		s.await(3*waitLimit, func() string { return unless(*fetched > 3*900<<10, "the damage has not been found") })
+		s.expect(s.reached["event: damaged copy erased"] == 3, "%d replicas have found the damage", s.reached["event: damaged copy erased"])
 		s.await(waitLimit, s.unreadyReplicas)
 		s.expect(s.move(mover, 1).Id == id, "the staged move was dropped")
 	})

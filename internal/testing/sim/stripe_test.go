@@ -70,3 +70,46 @@ func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
 		s.expect(sent < stateBytes/2, "the slow replica sent %d bytes of five copies of %d", sent, stateBytes)
 	})
 }
+
+// The two tests above have no passers. Here the source's replicas make the stripes in turn, and each stripe only once.
+func TestAPassedCopyOutlivesTwoSenders(t *testing.T) {
+	const stateBytes, replicas = 4 << 20, 5
+	scenario(t, withStripes(replicas), func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, stateBytes)
+		s.awaitCalls()
+		defer s.keepCalling(mover, 10*time.Millisecond, testservice.Task{Keys: 500, Writes: 3})()
+		sent, fetched, source := s.countPages(), s.countFetched(1), s.groups[0]
+		id := s.startMove(mover, 1)
+		for i := range 2 {
+			for deadline := s.Now() + waitLimit; *sent <= (i+1)*stateBytes/3; s.pass(time.Millisecond) {
+				s.expect(s.Now() < deadline, "the copy has stopped")
+			}
+			follower := source.members[(int(source.leader().id.Index)+1+i)%replicas]
+			defer s.cutPower([]*member{follower})()
+		}
+		s.expectDone(id)
+		s.say("the source sent %d KiB", *sent>>10)
+		s.expect(*fetched/replicas < stateBytes*3/2, "each replica fetched %d bytes for a state of %d", *fetched/replicas, stateBytes)
+	})
+}
+
+func TestAPassedCopyTurnsFromASenderThatIsFarSlowerThanTheOthers(t *testing.T) {
+	const stateBytes, replicas = 4 << 20, 5
+	scenario(t, withStripes(replicas), func(s *simulation) {
+		mover, source := s.deployOn(0)[0], s.groups[0]
+		s.fill(mover, stateBytes)
+		s.awaitCalls()
+		slow, sent, tap := except(source.members, source.leader())[0], 0, s.Tap
+		slow.hardware.Latency = 350 * time.Millisecond
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage && from == slow.id {
+				sent += len(frame)
+			}
+		}
+		began := s.Now()
+		s.expectDone(s.startMove(mover, 1))
+		s.say("the move took %v, and the slow replica sent %d KiB", s.Now()-began, sent>>10)
+		s.expect(sent < stateBytes/replicas/2, "the slow replica sent %d bytes of one copy of %d", sent, stateBytes)
+	})
+}
