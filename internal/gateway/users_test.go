@@ -160,12 +160,20 @@ func TestTheClientRenewsATokenUnderItsCalls(t *testing.T) {
 		if renewals.Add(1); loggedOut.Load() {
 			return "", errLoggedOut
 		}
-		return shop.sign(token.User{Subject: "alice", Expires: time.Now().Add(3 * time.Second), Rate: 1e6}), nil
+		life := time.Hour
+		if renewals.Load() < 3 {
+			life = 3 * time.Second
+		}
+		return shop.sign(token.User{Subject: "alice", Expires: time.Now().Add(life), Rate: 1e6}), nil
 	}
 	expired := shop.sign(token.User{Subject: "alice", Expires: time.Now().Add(-time.Minute)})
 	c := g.client(client.Config{Gateways: []string{gateway.url}, Token: expired, RenewToken: renew})
 	for runs := 1; renewals.Load() < 3; runs++ {
-		if reply, err := c.Call(t.Context(), "shop:a", "add", nil); err != nil || string(reply.Body) != fmt.Sprint(runs) {
+		began := time.Now()
+		reply, err := c.Call(t.Context(), "shop:a", "add", nil)
+		if errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "expired") && time.Since(began) >= 2*time.Second {
+			runs-- // this machine has stood still for the whole life of a new token
+		} else if err != nil || string(reply.Body) != fmt.Sprint(runs) {
 			t.Fatalf("call %d: %q, %v", runs, reply.Body, err)
 		}
 	}

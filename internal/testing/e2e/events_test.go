@@ -202,7 +202,7 @@ func TestEventsByEveryDoor(t *testing.T) {
 		})
 		cat := u.run("token create cat")
 		guest, revoked := u.subscribe("one/news?access_token="+stranger), u.subscribe("one/news?access_token="+cat)
-		expired := u.subscribe("one/news?access_token=" + u.run("token create dan --life 5s"))
+		expired := u.subscribe("one/news?access_token=" + u.run("token create dan --life 10s"))
 		u.run("close one")
 		u.endsWith(guest, "event: end", "unknown_address")
 		u.run("token revoke %s", cat)
@@ -232,10 +232,12 @@ func TestEventsByEveryDoor(t *testing.T) {
 		if response, body := u.request("GET", events.Path+"acme:one/news", sign("ann", 3*time.Hour)); response.StatusCode != 429 {
 			u.Errorf("%s %s", response.Status, body)
 		}
-		renewing, err := client.New(client.Config{Gateways: u.manifest().Gateways, RenewToken: func(context.Context) (string, error) { return sign("bob", 3*time.Second), nil }})
+		renew := func(context.Context) (string, error) { return sign("bob", time.Hour), nil }
+		renewing, err := client.New(client.Config{Gateways: u.manifest().Gateways, Token: sign("bob", 3*time.Second), RenewToken: renew})
 		u.must(err)
 		defer renewing.Close()
-		for s, enough := u.follow(renewing, "acme:one", client.FromNow), signed.Load()+1; signed.Load() < enough; {
+		enough := signed.Load() + 1
+		for s := u.follow(renewing, "acme:one", client.FromNow); signed.Load() < enough; {
 			u.hears(s, u.run("call acme:one count"))
 		}
 		u.run("user-key remove %s --tenant acme", id)

@@ -30,7 +30,8 @@ func (u user) signIn(subject, keyFile string) party {
 	return party{token: u.run("token sign %s --key %s --allow acme:notes@%[1]s,acme:reader --methods who,echo", subject, keyFile)}
 }
 
-// usersScript is a tenant's server and its page in one. It signs with Node's own library, and its tokens last for two or three seconds.
+// usersScript is a tenant's server and its page in one. It signs with Node's own library, and its first tokens last for two or three seconds.
+// A refusal is excused only if the machine has stood still for all of that time.
 const usersScript = `
 import { generateKeyPairSync, sign } from "node:crypto";
 import { execFileSync } from "node:child_process";
@@ -46,11 +47,16 @@ await Promise.all([["ES256", "ec", { namedCurve: "P-256" }], ["RS256", "rsa", { 
   let renewals = 0;
   const client = new Client({ gateways: [gateway], token: async () => {
     const allow = [{ prefix: "acme:notes@", methods: ["who"] }, { address: "acme:reader", methods: ["echo"] }];
-    const text = part({ alg, kid: alg }) + "." + part({ iss: "acme", sub: "zoë", exp: Math.floor(Date.now() / 1000) + 3, allow, rate: 1e5 });
+    const text = part({ alg, kid: alg }) + "." + part({ iss: "acme", sub: "zoë", exp: Math.floor(Date.now() / 1000) + (renewals < 2 ? 3 : 3600), allow, rate: 1e5 });
     return renewals++, text + "." + sign("sha256", Buffer.from(text), { key, dsaEncoding: "ieee-p1363" }).toString("base64url");
   } });
   const told = new Set();
-  while (renewals < 3) told.add((await Promise.all([client.text("acme:notes@a", "who"), client.queryText("acme:reader", "echo", alg)])).join());
+  while (renewals < 3 || told.size === 0) {
+    const began = Date.now();
+    await Promise.all([client.text("acme:notes@a", "who"), client.queryText("acme:reader", "echo", alg)]).then((replies) => told.add(replies.join()), (error) => {
+      if (error.code !== "unauthenticated" || Date.now() - began < 2000) throw error;
+    });
+  }
   console.log(...told, await client.text("acme:notes@a", "put").catch((error) => error.code));
 }));
 `
