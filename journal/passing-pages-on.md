@@ -49,6 +49,7 @@ On separate machines, eight groups ended 498 moves after 13.5 s. That had been 5
 
 **The bytes still travel seven times,** and now the receivers send them, who had the most to do already. On those machines a copy of 3.7 GiB was bound by its receivers, and took 85 s, against 70 without passing on.
 So a copy with 64 MiB left goes directly once its source has no other, and about as much spare time as the destination. The passer compares the two, and says so in the page, so all receivers change at the same stripe.
+The case for that rule is thin: in memory on 32 cores, `busy-gigabyte` took 8.1 s with it and 8.0 s without, in one run each.
 
 Not built: a passer copies each page for each peer, since the transport doesn't say when it has sent a shared one. That is a tenth of a receiver's time in groups of 3.
 

@@ -14,7 +14,7 @@ It is in the commit before this page's: `O_DIRECT`, with one buffer of 512 KiB o
 | eight groups on separate machines, 3.7 GiB: a receiver's time in writing the first round | 5 to 20 ms/MiB | 2 to 6 ms/MiB |
 | the first round, at two receivers; the later ones | 75 and 95 s; about 5 s | 65 s; **20 s** |
 | the whole move | 85 s | 92 s |
-| `busy-gigabyte`, on a machine of 32 cores whose host denied it much time | 9.1 s | 25 s |
+| `busy-gigabyte`, on 32 cores with one disk: as a fresh machine's first copy of that size; as a later one | 24.8; 9.1 s | 25.0 s; not run |
 
 The first round is cheaper, and its senders then set the pace. But a later round looks up the pair that each of its keys replaces, and now reads that from the disk: 50 ms for each MiB. After the takeover the service's
 first misses go to the disk too, on the lane that runs its neighbours' calls. And the reading that checks the tables fills the page cache after all.
@@ -23,6 +23,17 @@ first misses go to the disk too, on the lane that runs its neighbours' calls. An
 To leave the state out of memory only moves that cost from the copy, which has a budget, to the calls, which don't.
 
 Not tried: direct writes only for a service that nobody calls. Moving such a service relieves nobody.
+
+## What stands in the way
+
+One run each on a quiet machine of 32 cores, with shortened traffic and the grid's files in memory.
+
+| | took | target | bound by |
+|---|---|---|---|
+| `busy-gigabyte` | 8.1 s, and bystanders' p99 0.95× | 5 s | A receiver needs 2.6 s of CPU time, at a share of 56%: 4.6 s. The rounds, the mirror and the last reading add 2.7 s. |
+| `four-gigabytes` | 11.6 s; on another fresh machine 18.1, with a replica wiped near the end | 10 s | Fresh memory: in the slower run the receivers' lanes were writing for 90% of the time, at 4.6 ms for each MiB. |
+
+On that machine's disk both wait for the logs' flushes, since 14 or 6 replicas share it.
 
 ## Compression
 

@@ -264,8 +264,8 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer, u *store.Unwritten) 
 		return page{verdict: unknown}
 	}
 	p.unwrittenBytes = s.unwrittenBytes(f.move)
-	if usual := s.Limits.UnwrittenBytes.Get(); offer.InRounds && offer.Mirrored == 0 && p.unwrittenBytes > usual/8 {
-		s.Store.ExpectUnwritten(2 * usual)
+	if offer.InRounds && offer.Mirrored == 0 && p.unwrittenBytes > 0 {
+		s.Store.ExpectUnwritten(min(2*s.Limits.UnwrittenBytes.Get(), offer.Bytes))
 	}
 	return p
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -24,23 +25,35 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 	if len(s.hiddenRanges(sp)) > 0 {
 		return nil
 	}
-	c, u := s.partOf(sp).cache, &Unwritten{Base: base, Index: index}
-	// Growing to some MiB would copy them five times, to fresh memory, while calls wait.
-	u.encoded = s.takeTouched(min(s.UnwrittenBytes(sp)/8*9, maxBytes))
-	for _, g := range [...]*generation{c.frozen, c.dirty} {
-		if g == nil {
-			continue
-		}
-		for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
-			if a := g.changes[i].address; a != 0 {
-				r := c.at(a)
-				if int64(len(u.encoded)+len(r.value())) > maxBytes {
-					return nil
+	c := s.partOf(sp).cache
+	each := func(visit func(key, value []byte, present bool) bool) bool {
+		for _, g := range [...]*generation{c.frozen, c.dirty} {
+			if g == nil {
+				continue
+			}
+			for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
+				if a := g.changes[i].address; a != 0 {
+					if r := c.at(a); !visit(r.key(), r.value(), !r.absent) {
+						return false
+					}
 				}
-				u.encoded = AppendChange(u.encoded, r.key(), r.value(), !r.absent)
 			}
 		}
+		return true
 	}
+	// They are measured first. Growing to some MiB would copy them five times, to fresh memory, while calls wait.
+	var size, room int64
+	if !each(func(key, value []byte, _ bool) bool {
+		size, room = size+int64(2+len(key)+len(value)), room+int64(2*binary.MaxVarintLen32+len(key)+len(value))
+		return size <= maxBytes
+	}) {
+		return nil
+	}
+	u := &Unwritten{Base: base, Index: index, encoded: s.takeTouched(room)}
+	each(func(key, value []byte, present bool) bool {
+		u.encoded = AppendChange(u.encoded, key, value, present)
+		return true
+	})
 	return u
 }
 

@@ -106,3 +106,14 @@ func TestOnlyALargeUnwrittenTakesTheMemoryThatIsReady(t *testing.T) {
 		}
 	}
 }
+
+// The latest changes, by which UnwrittenBytes goes, are far smaller than the others.
+func TestAnUnwrittenIsCopiedOnce(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	for n := range 100 {
+		s.Set(1, fmt.Append(nil, n), make([]byte, max(0, 60-n)*4))
+	}
+	if made := testing.AllocsPerRun(1, func() { s.Unwritten(1, 0, 1, math.MaxInt64) }); made > 2 {
+		t.Errorf("it took memory %v times", made)
+	}
+}
