@@ -55,7 +55,7 @@ Not built: a passer copies each page for each peer, since the transport doesn't 
 
 ## Wrong guesses
 
-- Rounding within a stripe's second half is enough for binary keys. With decimal ones, stripes of 200 keys that began at odd hundreds never met those at even ones.
+- Rounding within a stripe's second half is enough for binary keys. With decimal ones, stripes of 200 keys that began at odd hundreds never met those at even ones. Nor may a stripe whose simplest end is too near fall back to any other: it takes in the next stripe.
 - A window asks for more pages than its stripe has. The passer had forgotten the finished stripe, said so, and the receiver threw the stripe away. The source sent 1.8 times the state.
 - The time that a page waited for the receiver's own lane was held against its passer.
 - Many scenarios keep a copy from a replica by cutting it off from the source, and it now got the copy from its peers. So in the simulation such a cut also loses the requests for that source's pages.

@@ -14,6 +14,8 @@ const (
 	estimateAbove = 4 << 20
 	// maxBisections bounds the search for a key, and so the key's length. Keys that agree in more bits are not told apart.
 	maxBisections = 512
+	// An aligned stripe has at least this part of its size, one in so many. alignTries is how many keys are tried for its end.
+	leastStripeShare, alignTries = 16, 3
 )
 
 // A Splitter divides spaces into stripes. Each estimate of a range's size reads an index of every table, so it first tries a
@@ -47,14 +49,17 @@ func (r *Splitter) SplitKey(sp SpaceID, from []byte, size int) (end []byte, err 
 		return nil, err
 	}
 	defer s.leave()
-	if end, err = r.estimate(sp, from, size); end == nil || !r.Aligned {
-		return end, err
+	// Keys such as decimal numbers are far from evenly spread, so the simplest may leave the stripe next to nothing. It then takes in the next.
+	for try, start := 0, from; try < alignTries; try++ {
+		if end, err = r.estimate(sp, start, size); end == nil || !r.Aligned {
+			break
+		}
+		start = simplest(midpoint(start, midpoint(start, end)), end)
+		if held, err := s.db.EstimateDiskUsage(appendDataKey(nil, sp, from), appendDataKey(nil, sp, start)); err == nil && held >= uint64(size)/leastStripeShare {
+			return start, nil
+		}
 	}
-	aligned := simplest(midpoint(from, midpoint(from, end)), end)
-	if held, err := s.db.EstimateDiskUsage(appendDataKey(nil, sp, from), appendDataKey(nil, sp, aligned)); err != nil || held < uint64(size)/5 {
-		return end, nil // the keys are far from evenly spread
-	}
-	return aligned, nil
+	return end, err
 }
 
 // simplest returns the key with the fewest bits that is above low, and not above high.

@@ -24,14 +24,14 @@ func TestAlignedStripesFromDifferentKeysSoonEndTogether(t *testing.T) {
 		checkpoint(t, s, 1)
 		for _, size := range []int{estimateAbove / 4, estimateAbove + 1} {
 			reached := map[string]bool{}
-			for _, first := range []int{0, 77, 333, 801} {
+			for _, first := range []int{0, 77, 333, 801, 960, 1499} {
 				own, splitter := 0, Splitter{Store: s, Aligned: true}
 				for from := keyOf(first); from != nil && !reached[string(from)]; own++ {
 					end, err := splitter.SplitKey(1, from, size)
 					must(t, err)
 					page, err := (&Pager{Store: s}).ReadStripe(1, from, end, 1<<30)
 					must(t, err)
-					if got := len(page.Pairs); got > size*3/2 || end != nil && got < size/5 {
+					if got := len(page.Pairs); got > size*3/2 || end != nil && got < size/(leastStripeShare+1) {
 						t.Fatalf("%s keys: the stripe from %q to %q has %d bytes, not about %d", name, from, end, got, size)
 					}
 					reached[string(from)], from = true, end
