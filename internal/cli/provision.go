@@ -323,12 +323,23 @@ func (c hold) addGroup(ctx context.Context, cmd *cobra.Command, replicas int, ma
 	})
 }
 
-func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, replicas int) error {
-	then, registry := `"meridian rebalance --even services" gives it work.`, plan.Grid.Size(grid.Registry)
-	if replicas > registry {
-		then = fmt.Sprintf(`New services go to the largest groups, and "meridian drain" empties a smaller one. The registry keeps its %s.`, counted(registry, "replica"))
-	} else if replicas < registry {
-		then = "While larger groups take services, it gets only those that you name it for, and those of groups as small."
+// reportGroup says how a new group gets work, which depends on the largest of the others that are to stay.
+func reportGroup(cmd *cobra.Command, plan *provision.Plan, group grid.GroupID, replicas int, listed []*apiv1.Group) error {
+	largest := 0
+	for _, other := range listed {
+		if other.Group != uint32(group) && !other.Draining && !other.Retired {
+			largest = max(largest, int(other.Replicas))
+		}
+	}
+	then := `"meridian rebalance --even services" gives it work.`
+	if replicas < largest {
+		then = fmt.Sprintf("It has %s and another has %d. While larger groups take services, it gets only those that you name it for, and those of groups as small.",
+			counted(replicas, "replica"), largest)
+	} else if replicas > largest && largest > 0 {
+		then = `New services go to the largest groups, and "meridian drain" empties a smaller one.`
+	}
+	if registry := plan.Grid.Size(grid.Registry); replicas > registry {
+		then += fmt.Sprintf(" The registry keeps its %s.", counted(registry, "replica"))
 	}
 	return report(cmd, map[string]any{"group": group, "replicas": replicas}, "Group %v is part of the grid. %s", group, then)
 }
@@ -367,7 +378,11 @@ func addLocalGroup(cmd *cobra.Command, plan *provision.Plan, replicas int) error
 	if err != nil {
 		return err
 	}
-	return begun.endUnless(reportGroup(cmd, plan, group, replicas))
+	listed, err := g.ListGroups(ctx)
+	if err != nil {
+		return err
+	}
+	return begun.endUnless(reportGroup(cmd, plan, group, replicas, listed))
 }
 
 func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
@@ -378,16 +393,18 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	if plan.Local() {
 		return advise(errors.New("a local grid's groups join by themselves"), `Run "meridian up" to start any that were interrupted.`)
 	}
+	var listed []*apiv1.Group
 	err = changeGrid(cmd, func(ctx context.Context, c hold) error {
 		if err := c.checkBuild(ctx); err != nil {
 			return err
 		}
+		listed = c.listed.GetGroups()
 		return c.plan.AnnounceGroup(ctx, c.api, group)
 	})
 	if err != nil {
 		return apiError{err}
 	}
-	return reportGroup(cmd, plan, group, plan.Grid.Size(group))
+	return reportGroup(cmd, plan, group, plan.Grid.Size(group), listed)
 }
 
 func replaceCommand() *cobra.Command {

@@ -721,6 +721,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Slips and omissions with no common cause
 
+- [P2850](P2850-a-small-group-was-promised-work.md): `add-group` promised work to a group that was too small to get any.
 - [P2802](P2802-a-key-saved-by-windows-was-refused.md): a key for users that Windows had saved was refused.
 - [P2801](P2801-reads-of-topics-counted-as-queries.md): a gateway's reads of topics were counted as clients' queries.
 - [P2552](P2552-a-secret-of-257-bytes-was-refused.md): a secret of more than 256 bytes was refused.

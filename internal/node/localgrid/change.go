@@ -112,17 +112,26 @@ func (g *Grid) FinishGroup(ctx context.Context, group grid.GroupID) error {
 		return err
 	}
 	defer release()
-	var listed *connect.Response[apiv1.DirectoryResponse]
-	if err := g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) (err error) {
-		listed, err = api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
-		return err
-	}); err != nil {
+	listed, err := g.ListGroups(ctx)
+	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(listed.Msg.Groups, func(l *apiv1.Group) bool { return l.Group == uint32(group) && (l.Draining || l.Retired) }) {
+	if slices.ContainsFunc(listed, func(l *apiv1.Group) bool { return l.Group == uint32(group) && (l.Draining || l.Retired) }) {
 		return ErrOvertaken
 	}
 	return g.startGroup(ctx, group)
+}
+
+// ListGroups asks the registry.
+func (g *Grid) ListGroups(ctx context.Context) (groups []*apiv1.Group, err error) {
+	err = g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
+		listed, err := api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
+		if err == nil {
+			groups = listed.Msg.Groups
+		}
+		return err
+	})
+	return groups, err
 }
 
 func (g *Grid) startGroup(ctx context.Context, group grid.GroupID) error {

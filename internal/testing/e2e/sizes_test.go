@@ -128,6 +128,17 @@ func TestAGridGoesFromThreeReplicasToFiveUnderLoad(t *testing.T) {
 	})
 }
 
+func TestAddGroupSaysTrulyHowTheNewGroupGetsWork(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.mentions("add-group --replicas 3", "New services go to the largest groups", "The registry keeps its 1 replica")
+	u.mentions("add-group", "It has 1 replica and another has 3", "only those that you name it for")
+	u.mentions("add-group --replicas 2", "It has 2 replicas and another has 3")
+	u.run("drain 1")
+	u.mentions("add-group --replicas 2", `"meridian rebalance --even services" gives it work`)
+}
+
 func TestAProvisionedGridTakesAGroupOfAnotherSize(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
