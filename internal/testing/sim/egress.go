@@ -75,25 +75,30 @@ func RunEgress(ctx context.Context, seed uint64, log io.Writer) Result {
 		s.prepareForRevival()
 	}
 	s.openWeb(pick(s.Rand, 0, 0.03, 0.15))
+	return s.playBeside(s.deployErrands, s.sendErrands, s.auditErrands, (*simulation).resumeErrands)
+}
+
+// playBeside plays a seed that has some services of another kind beside the usual ones. The seed picks a backup or a revival.
+func (s *simulation) playBeside(deploy func(), work func(while func() bool), audit func(), resume func(restored *simulation)) Result {
 	return s.play(func() {
 		s.boot()
 		s.deploy(max(3, s.setup.groups))
-		s.deployErrands()
+		deploy()
 		s.planRollouts(s.setup.rollouts.count, s.setup.duration/2)
-		if seed%4 == 2 {
+		if s.seed%4 == 2 {
 			s.backups = s.newBackups()
-		} else if seed%4 == 3 {
+		} else if s.seed%4 == 3 {
 			until := s.Now() + 4*time.Second
-			s.sendErrands(func() bool { return s.Now() < until })
+			work(func() bool { return s.Now() < until })
 			s.revival()
 		}
-		s.sendErrands(func() bool { return s.lively })
+		work(func() bool { return s.lively })
 		s.unleash(s.setup.duration)
 		s.prolongFaults()
 		s.conclude()
-		s.auditErrands()
+		audit()
 		if s.backups != nil && s.backups.last != nil {
-			s.backups.checkRestore((*simulation).resumeErrands)
+			s.backups.checkRestore(resume)
 		}
 	})
 }

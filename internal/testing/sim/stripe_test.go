@@ -53,22 +53,7 @@ func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
 		t.PageBytes, t.CopyBytesPerSecond = 1<<10, 0
 		return t
 	}
-	scenario(t, shape, func(s *simulation) {
-		mover, source := s.deployOn(0)[0], s.groups[0]
-		s.fill(mover, stateBytes)
-		s.awaitCalls()
-		slow, sent, tap := except(source.members, source.leader())[0], 0, s.Tap
-		slow.hardware.Latency = 350 * time.Millisecond
-		s.Tap = func(from, to grid.NodeID, frame []byte) {
-			if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage && from == slow.id {
-				sent += len(frame)
-			}
-		}
-		began := s.Now()
-		s.expectDone(s.startMove(mover, 1))
-		s.say("the move took %v, and the slow replica sent %d KiB", s.Now()-began, sent>>10)
-		s.expect(sent < stateBytes/2, "the slow replica sent %d bytes of five copies of %d", sent, stateBytes)
-	})
+	expectASlowSenderLeft(t, shape, stateBytes, stateBytes)
 }
 
 // The two tests above have no passers. Here the source's replicas make the stripes in turn, and each stripe only once.
@@ -96,7 +81,12 @@ func TestAPassedCopyOutlivesTwoSenders(t *testing.T) {
 
 func TestAPassedCopyTurnsFromASenderThatIsFarSlowerThanTheOthers(t *testing.T) {
 	const stateBytes, replicas = 4 << 20, 5
-	scenario(t, withStripes(replicas), func(s *simulation) {
+	expectASlowSenderLeft(t, withStripes(replicas), stateBytes, stateBytes/replicas)
+}
+
+// expectASlowSenderLeft takes the bytes that each sender would send if all were alike.
+func expectASlowSenderLeft(t *testing.T, shape setup, stateBytes, share int) {
+	scenario(t, shape, func(s *simulation) {
 		mover, source := s.deployOn(0)[0], s.groups[0]
 		s.fill(mover, stateBytes)
 		s.awaitCalls()
@@ -110,6 +100,6 @@ func TestAPassedCopyTurnsFromASenderThatIsFarSlowerThanTheOthers(t *testing.T) {
 		began := s.Now()
 		s.expectDone(s.startMove(mover, 1))
 		s.say("the move took %v, and the slow replica sent %d KiB", s.Now()-began, sent>>10)
-		s.expect(sent < stateBytes/replicas/2, "the slow replica sent %d bytes of one copy of %d", sent, stateBytes)
+		s.expect(sent < share/2, "the slow replica sent %d bytes, and an even share is %d", sent, share)
 	})
 }

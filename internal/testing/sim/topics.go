@@ -84,27 +84,7 @@ func RunTopics(ctx context.Context, seed uint64, log io.Writer) Result {
 	}
 	s.gatherAudience()
 	_, s.audience.mayFallBehind = drawn["Topics.KeptBytes"]
-	return s.play(func() {
-		s.boot()
-		s.deploy(max(3, s.setup.groups))
-		s.deployCriers()
-		s.planRollouts(s.setup.rollouts.count, s.setup.duration/2)
-		if seed%4 == 2 {
-			s.backups = s.newBackups()
-		} else if seed%4 == 3 {
-			until := s.Now() + 4*time.Second
-			s.keepCrying(func() bool { return s.Now() < until })
-			s.revival()
-		}
-		s.keepCrying(func() bool { return s.lively })
-		s.unleash(s.setup.duration)
-		s.prolongFaults()
-		s.conclude()
-		s.auditAudience()
-		if s.backups != nil && s.backups.last != nil {
-			s.backups.checkRestore((*simulation).resumeListeners)
-		}
-	})
+	return s.playBeside(s.deployCriers, s.keepCrying, s.auditAudience, (*simulation).resumeListeners)
 }
 
 // gatherAudience comes before the grid boots.
