@@ -115,7 +115,8 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 	for i := range methods.Len() {
 		names = append(names, string(methods.Get(i).Name()))
 	}
-	for i, name := range names {
+	group := 0 // of zeta:mover
+	for _, name := range names {
 		u.step(name, func(u user) {
 			leaked := party{token: u.run("%s", zeta.line("token create clerk"))}
 			body := "{}"
@@ -149,7 +150,8 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 			u.contains(zeta.request(u, "/meridian.v1.Grid/ListServices", "{}"), "200 ")
 			u.contains(zeta.request(u, "/meridian.v1.Grid/Inspect", `{"address":"zeta:vault"}`), "200 ")
 			u.contains(zeta.request(u, "/meridian.v1.Grid/SetAudience", `{"address":"zeta:vault"}`), "200 ")
-			u.run("move zeta:mover --to %d", (i+1)%2)
+			group = 1 - group
+			u.run("move zeta:mover --to %d", group)
 			u.waitUntil("the flood has had its effect", func() bool {
 				if !hasEffect {
 					return true
