@@ -63,6 +63,18 @@ Each figure is three to six turns of one run, or twelve in the last row. The fir
 
 It costs CPU time: in the second row a leader used 1.13 cores where it had used 0.85, and a follower 0.68 for 0.57. So the gap is whole while a replica is away or lags, and faults find what they found before. At first it was whole during moves too, which [callers noticed](calls-before-an-order.md).
 
+The final rule then ran in turn with a build that never cuts the gap (`experiment/whole-gaps`): the first row's load for 15 s, with 100 swaps at 6 s and a leader killed at 12. **The host was crowded, and more so for the old rule, so this is weak evidence.**
+
+| | whole gaps | cut |
+|---|---|---|
+| cores denied | 2.8, 2.9, 0.4 | 1.1, 1.5, 0.7 |
+| the median wait in the 4 s before the order, ms | 53, 75, 42 | 32, 239, 29 |
+| the order, s; its stall, ms | 1.4, 2.1, 0.72; 474, 1,431, 178 | 0.77, 1.0, 0.73; 239, 629, 160 |
+| the longest wait from the kill on, ms | 273, 621, 263 | 280, 293, 596 |
+| calls refused | 12%, 4%, none | none |
+
+In the last run the median stayed at 83 to 214 ms for the 3 s after the kill. That, and the 239 ms, were not traced.
+
 ## Tried, and not kept
 
 | | on 2 fast cores, at 78,000 calls/s a group | on separate machines |
@@ -87,3 +99,9 @@ It costs CPU time: in the second row a leader used 1.13 cores where it had used 
 
 It has not become slower. On one machine, in turn, 4810e2f4 had medians of 15.6\*, 10.5 and 12.9\* ms between groups, and a518d950 14.0\*, 10.7 and 13.4\*, at the same CPU time. A star marks a run that was denied about a core or more.
 The 8.5 and 9.5 ms were from different machines. A flush took 1.1 ms on this one, with 28 replicas on one disk, and a gap is no shorter than that. One processor for each replica gave 9.8 ms against 10.6, and a gap of 60% gave 10.2 with a worse p99. **The target of 6 ms is missed.**
+
+## `hot-reads`
+
+**Nothing was changed, and the target of 1.5 times is missed.** In three runs on that crowded host, the writes' p99 in a usual second went from 2.9, 2.6 and 2.5 ms to 5.2, 10.8 and 4.7 when the reads began.
+The reads fill the followers' cores to 96%, so the leader takes some too, and is 78% busy. A read runs for 200 µs and can't be interrupted, and a write may wait for one at each of its steps.
+With reads, the writes' median and p99 were 1.8 and 4 ms. A second of Go's processors on the one core gave 2.0 and 5, and later nudges changed nothing. A leader that takes no reads would [cost the target for reads](queries.md#figures).
