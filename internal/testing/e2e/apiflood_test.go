@@ -108,6 +108,7 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 		"Upgrade":       {"audit", "acme:0 from module"},
 		"SetAudience":   {zeta.line("call acme:0 who"), "zeta|ann|"},
 		"SetSecret":     {"egress list", "secret key"},
+		"SetTenant":     {"audit", "set-tenant"},
 		"AddUserKey":    {"user-key list", "EdDSA"},
 		"RemoveUserKey": {"user-key list", "No keys"},
 	}
