@@ -66,6 +66,21 @@ On four cores of a busy machine, which the 10,000 listeners shared with the grid
 
 **A wrong guess.** It seemed that events would join by themselves when writes fall behind. They did only while all listeners fell behind together. Once the first were ready early, each read had one event, and the rest were given those one by one.
 
+## Figures
+
+`BenchmarkEvents` at 6d5ba84e, on a quiet machine of 32 cores: groups of 7, one topic, and 120 events at 20 a second. Three runs. Every listener had every event in order, on its first connection.
+
+| listeners | an event's p50; p99, ms | cores: the group; the gateway | p99 of a call through that gateway, ms |
+|---|---|---|---|
+| 1 | 3.1, 3.7, 4.0; 6.4, 5.9, 7.5 | 0.23, 0.29, 0.32; 0.13 to 0.17 | 3.4, 4.3, 5.1 |
+| 10,000 | 55, 43, 45; 120, 104, 105 | 0.34, 0.34, 0.33; 5.5 | 13, 13, 8.9 |
+| 10,000, and five moves | 51, 27, 33; 100, 56, 90 | | 12, 11, 9.0 |
+
+The p99 misses its target of 100 ms. The group's CPU is 5 to 50% above that for one listener, on a machine that is then much busier. On four cores it was 0.14 against 0.15. Its reads were not counted.
+
+**What stands in the way is not known.** The gateway spends 27 µs on a write here, and 10 on four cores. At 10 µs, its 24 turns would pass an event on in 4 ms. It uses only 5.5 cores, so something is serial.
+That may be the one lock of the turns, the hub's lane, which each listener visits for each event, or the one process that has all the listeners. No profile was taken, and it was not run there without the turns.
+
 ## Checks
 
 A call that doesn't publish takes 14,204 instructions in `BenchmarkCalmCall`, by `valgrind`, and took 14,217 before.
