@@ -21,7 +21,9 @@ func (l *leader) reviewStrain() {
 	r, s := l.r, &l.strain
 	verified, obstacle := r.state.verification.verified.index, l.proposer.obstacle(r.log.Last(), r.node.Commit())
 	unverified, held := r.log.Bytes(verified), obstacle == timeline.AwaitFollowers || obstacle == timeline.AwaitCommit
-	s.Tick(r.lacksReplicas() && r.cfg.Self.Group != grid.Registry, held, max(0, r.log.Bytes(max(s.verified, l.first))-unverified))
+	// With no majority it is in an outage, through which gateways hold calls.
+	weak := r.lacksReplicas() && r.liveReplicas() >= grid.Majority(r.cfg.Replicas) && r.cfg.Self.Group != grid.Registry
+	s.Tick(weak, held, max(0, r.log.Bytes(max(s.verified, l.first))-unverified))
 	if r.node.SetSparing(s.Sparing()); l.proposer.backlogged {
 		s.backloggedAt = r.world.Elapsed()
 	}
@@ -35,11 +37,13 @@ func (l *leader) reviewStrain() {
 	}
 }
 
-func (r *Replica) lacksReplicas() bool {
+func (r *Replica) lacksReplicas() bool { return r.liveReplicas() < r.cfg.Replicas }
+
+func (r *Replica) liveReplicas() (n int) {
 	for i := range r.cfg.Replicas {
-		if !r.node.Live(i) {
-			return true
+		if r.node.Live(i) {
+			n++
 		}
 	}
-	return false
+	return n
 }

@@ -694,6 +694,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
 - [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.
 - [S2751](S2751-a-needed-follower-is-behind.md): a group stands until a follower that it comes to need has caught up.
+- [S2910](S2910-an-outage-was-taken-for-strain.md): an outage was taken for a slow follower, and calls were refused.
 - [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
 - [S2000](S2000-a-busy-groups-follower-stays-behind.md): a busy group's follower stays behind, and a lost leader then costs the whole lag.
 - [S1203](S1203-a-group-waits-for-the-compiler.md): a whole group waits for the compiler.

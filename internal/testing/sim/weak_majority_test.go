@@ -195,3 +195,27 @@ func TestAFollowerThatIsBehindWhenItIsNeededCostsUnderTwoSeconds(t *testing.T) {
 		s.expect(waited < 2*time.Second, "a call waited %v for that follower", waited)
 	})
 }
+
+// S2910. A leader that hears a restarted follower leads on for 3 s, though it can't commit. That is an outage, whose calls are held.
+func TestALeaderThatLacksAMajorityHasNoCallRefused(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		service, g := s.deployOn(0)[0], s.groups[0]
+		load := func(length time.Duration) {
+			for end := s.Now() + length; s.Now() < end; s.pass(weakCallGap) {
+				from := s.newSession(service)
+				from.patience = time.Minute
+				s.perform(from, largeCall(2<<10))
+			}
+		}
+		load(time.Second)
+		followers := except(g.members, g.leader())
+		mend := s.cutOff(followers[0])
+		followers[1].kill()
+		followers[1].start()
+		load(2500 * time.Millisecond)
+		mend()
+		load(2 * time.Second)
+		s.awaitCalls()
+		s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
+	})
+}
