@@ -26,6 +26,8 @@ A group that has all its replicas does none of this, so floods and pauses are ju
 The first version also refused calls to a group that was only slow to answer, as with flushes of 400 ms, where that helps nobody. So the first 256 KiB don't count unless calls wait in mailboxes too.
 It also refused quiet services as often as busy ones. Each gateway now lets in 20 calls a second to services that have no other under way, and have lately had none refused. The runs on real processes below are from before both rules.
 
+It also refused calls in ordinary short outages ([S2910](bugs/S2910-an-outage-was-taken-for-strain.md)). So a gateway now refuses none until it has 2,048 open.
+
 Sparing adds some 15 ms to each entry, and a hiccup can begin it. So it lasts for 2 s at first, and for 8 and then 32 if the holding comes back.
 
 ## Options

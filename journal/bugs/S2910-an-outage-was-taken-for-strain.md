@@ -7,6 +7,8 @@ A group that has lost its majority is down, and gateways hold its calls until it
 **The cause.** A leader that hears a restarted follower leads on for 3 s, though that follower doesn't count yet. It was missing replicas, and its next entry waited for the others, so it told the gateways that it was [strained](../a-weak-majority.md).
 That run's logs were not kept. The cause was read from its times, and the simulation then refused calls in the same situation.
 
-**The fix.** A leader is strained only while a majority counts.
+A test of scripts on real processes had calls refused too, with at most 240 under way, while replicas were killed, wiped and restarted. Which fault it was is not known. A needed follower that replays for two seconds does that in the simulation.
 
-**The test.** `sim`: `TestALeaderThatLacksAMajorityHasNoCallRefused`.
+**The fix.** A leader is strained only while a majority counts. And a gateway heeds that only while it has 2,048 calls open, since refusals help only where calls pile up.
+
+**The tests.** `sim`: `TestALeaderThatLacksAMajorityHasNoCallRefused` and `TestAFewCallsThatWaitForANeededFollowerAreNotRefused`. The scenarios that expect refusals make a hundredth of a busy group's calls, and now have a hundredth of that limit.

@@ -21,6 +21,7 @@ type tracker struct {
 
 	active   []*service // all that have calls, and until the next tick some that no longer do
 	filled   []*group   // those with calls in their buffers
+	open     int        // calls
 	spare    []*call
 	attempt  grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
 	timers   timers
@@ -225,6 +226,7 @@ func stampsApart(c *call, in *Call) bool {
 }
 
 func (t *tracker) newCall(f *flow, in *Call) *call {
+	t.open++
 	var c *call
 	if n := len(t.spare); n > 0 {
 		c, t.spare = t.spare[n-1], t.spare[:n-1]
@@ -421,6 +423,7 @@ func (t *tracker) takenWait(c *call) time.Duration {
 }
 
 func (t *tracker) finish(c *call, o Outcome) {
+	t.open--
 	t.recordEnd(c)
 	t.noteDoubt(c, o.Code)
 	c.ticket.end(o.Code.Ran(), c.state == taken)

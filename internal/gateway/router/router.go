@@ -167,7 +167,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			r.tracker.paceBy(g, r.tracker.takeAnswers(g, content))
 		case grid.FrameStrain:
 			if wait, ok := grid.DecodeStrain(content); ok && g.leads(from.Index) && g.id < grid.MaxGroups {
-				r.admitter.noteStrain(g.id, r.now, wait)
+				r.tracker.takeStrain(g.id, wait)
 			}
 		case grid.FrameInstructions:
 			r.takeInstructions(g, content)

@@ -44,6 +44,13 @@ func (s *strains) of(group grid.GroupID) *strain {
 	return nil
 }
 
+// takeStrain heeds a leader only while calls pile up. A few callers that wait for their answers, as through a restart, gain nothing from refusals.
+func (t *tracker) takeStrain(group grid.GroupID, wait time.Duration) {
+	if t.limits.PiledCalls.Reached(t.open) {
+		t.admitter.noteStrain(group, t.now, wait)
+	}
+}
+
 func (a *admitter) noteStrain(group grid.GroupID, now, wait time.Duration) {
 	s := a.strains.of(group)
 	if s == nil {

@@ -26,6 +26,17 @@ func (w *weakMajority) longestFrom(call int) (longest time.Duration) {
 
 const weakCallGap = 5 * time.Millisecond
 
+// asIfBusy has few calls count as a pile, since a busy group has a hundred times those of these scenarios.
+func asIfBusy(shape setup) setup {
+	others := shape.limits
+	shape.limits = func(l *limits.Set) {
+		if l.Router.PiledCalls.Set(l.Router.PiledCalls.Get() / 100); others != nil {
+			others(l)
+		}
+	}
+	return shape
+}
+
 // needSlowFollower has clients call group 1, directly and by way of group 0, while it lacks two of its five replicas and a third is hindered.
 // Calls that lead elsewhere must not notice. A call that is refused is sent again only afterwards.
 func (s *simulation) needSlowFollower(length, work time.Duration, hinder func(*member)) (w weakMajority) {
@@ -84,7 +95,7 @@ func (s *simulation) needSlowFollower(length, work time.Duration, hinder func(*m
 
 // Its machines are 70% busy, so the follower can do 36% of the work.
 func TestAGroupThatNeedsASlowFollowerRefusesWhatItCannotDo(t *testing.T) {
-	scenario(t, calm(3, 5), func(s *simulation) {
+	scenario(t, asIfBusy(calm(3, 5)), func(s *simulation) {
 		w := s.needSlowFollower(12*time.Second, weakCallGap*7/10, func(m *member) { m.hardware.Pace = 4 })
 		first, later := w.longestFrom(0), w.longestFrom(len(w.waits)/2)
 		s.expect(first < 4*time.Second && later < 2500*time.Millisecond, "a call waited for %v, and one of the later half for %v", first, later)
@@ -96,7 +107,7 @@ func TestAGroupThatNeedsASlowFollowerRefusesWhatItCannotDo(t *testing.T) {
 func TestNoBacklogGathersWhileAGroupWaitsForAFollower(t *testing.T) {
 	shape := calm(3, 5)
 	shape.limits = func(l *limits.Set) { l.Replica.SlightBytes.Set(l.Replica.SlightBytes.Get() / 100) } // a busy group has a hundred times these calls
-	scenario(t, shape, func(s *simulation) {
+	scenario(t, asIfBusy(shape), func(s *simulation) {
 		w := s.needSlowFollower(6*time.Second, 0, func(m *member) { m.hardware.Hung = []string{"machine"} })
 		s.expect(time.Duration(len(w.waits))*weakCallGap < 1200*time.Millisecond, "%d calls were let in", len(w.waits))
 	})
@@ -105,7 +116,7 @@ func TestNoBacklogGathersWhileAGroupWaitsForAFollower(t *testing.T) {
 func TestAFollowerThatIsNeededAndSlowOverEachEntryIsGivenFewer(t *testing.T) {
 	shape := calm(3, 5)
 	shape.limits = func(l *limits.Set) { l.Replica.FeedEntries.Set(1) } // so that each takes a step's time
-	scenario(t, shape, func(s *simulation) {
+	scenario(t, asIfBusy(shape), func(s *simulation) {
 		w := s.needSlowFollower(8*time.Second, weakCallGap/2, func(m *member) { m.hardware.Floor[world.Compute] = 8 * time.Millisecond })
 		s.expect(w.refused == 0 && w.longestFrom(len(w.waits)/2) < 400*time.Millisecond,
 			"%d calls were refused, and later ones waited for %v", w.refused, w.longestFrom(len(w.waits)/2))
@@ -136,7 +147,7 @@ func TestAFollowerThatSetsItsGroupsPaceCarriesNothing(t *testing.T) {
 }
 
 func TestAGroupThatLacksAReplicaAndIsOnlySlowToAnswerRefusesNothing(t *testing.T) {
-	scenario(t, calm(1, 3), func(s *simulation) {
+	scenario(t, asIfBusy(calm(1, 3)), func(s *simulation) {
 		services, g := s.deployOn(0, 0, 0, 0), s.groups[0]
 		defer s.killOne(s.follower(g))()
 		for _, m := range g.members {
@@ -158,7 +169,7 @@ func TestAGroupThatLacksAReplicaAndIsOnlySlowToAnswerRefusesNothing(t *testing.T
 
 // D55.
 func TestAQuietServiceIsServedBesideOneThatFillsAStrainedGroupsLog(t *testing.T) {
-	scenario(t, calm(1, 3), func(s *simulation) {
+	scenario(t, asIfBusy(calm(1, 3)), func(s *simulation) {
 		services, g := s.deployOn(0, 0), s.groups[0]
 		followers := except(g.members, g.leader())
 		from := s.newSession(services[1])
@@ -198,7 +209,7 @@ func TestAFollowerThatIsBehindWhenItIsNeededCostsUnderTwoSeconds(t *testing.T) {
 
 // S2910. A leader that hears a restarted follower leads on for 3 s, though it can't commit. That is an outage, whose calls are held.
 func TestALeaderThatLacksAMajorityHasNoCallRefused(t *testing.T) {
-	scenario(t, calm(1, 3), func(s *simulation) {
+	scenario(t, asIfBusy(calm(1, 3)), func(s *simulation) {
 		service, g := s.deployOn(0)[0], s.groups[0]
 		load := func(length time.Duration) {
 			for end := s.Now() + length; s.Now() < end; s.pass(weakCallGap) {
@@ -216,6 +227,26 @@ func TestALeaderThatLacksAMajorityHasNoCallRefused(t *testing.T) {
 		mend()
 		load(2 * time.Second)
 		s.awaitCalls()
+		s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
+	})
+}
+
+// S2910. The follower may be replaying its log after a restart.
+func TestAFewCallsThatWaitForANeededFollowerAreNotRefused(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		service, g := s.deployOn(0)[0], s.groups[0]
+		followers := except(g.members, g.leader())
+		defer s.killOne(followers[0])()
+		followers[1].hardware.Hung = []string{"machine"}
+		s.After(2*time.Second, func() { followers[1].hardware.Hung = nil })
+		for range 24 {
+			s.ask(service, largeCall(16<<10))
+		}
+		for end := s.Now() + 2*time.Second; s.Now() < end; s.pass(100 * time.Millisecond) {
+			s.ask(service, testservice.Task{})
+		}
+		s.awaitCalls()
+		s.expectEvent("strained")
 		s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
 	})
 }
