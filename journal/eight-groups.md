@@ -23,6 +23,30 @@ It follows the time that the worst leader is denied: see [the wait on small mach
 | B | with [idle cores](idle-cores.md) | 0.10 | 14.5 s | 17 s | 70 s | 378 ms |
 | C | and [pages passed on](passing-pages-on.md) | 0.13 | 13.5 s | 23 s | 85 s | 561 ms |
 | C | and direct writes, which were not kept | 0.12 | 12.9 s | 18 s | 92 s | 482 ms |
+| D | 32879b38, which has all that was kept | 0.18 | 14.1 s | 17 s | 85 s | 476 ms |
+| D | a518d950, straight afterwards | 0.25 | 52 s; one aborted for lack of disk | 56 s | 80 s | 2.2 s |
+
+On D the round trip was 4 ms. The new build also ran a control there, in which the stalls' p99 was 528 ms, against 476 with the order. So **on these machines the order can't be told from their own noise.** The bystanders' p99 still doubled.
+
+**The large move has gained nothing that shows.** The traffic stops 50 s after the order, and it then needs over half a minute more. That is 45 MiB/s on average. [Earlier](where-the-time-goes.md), writing held such machines to 100 with no traffic. This run's copy was not traced.
+
+### Where that order's time went
+
+This is 32879b38 on D. The limits are counted [as for the full grid](where-the-time-goes.md): 0.9 s for the 499 moves, and 7.4 s for the large one.
+
+| s after the order | half of the moves | 90% | all but the two largest | the last |
+|---|---|---|---|---|
+| have left the queue | 1.3 | 6.0 | 12.0 | 12.0 |
+| have ended | 2.6 | 8.5 | 14.1 | 85.4 |
+
+| cores, of 2: before the order → during it | computing | in the kernel | denied | idle | sent; written, MiB/s |
+|---|---|---|---|---|---|
+| leaders | 0.61 → 0.64 | 0.62 → 0.63 | 0.17 → 0.21 | 0.60 → 0.52 | 27 → 26; 20 → 27 |
+| followers | 0.50 → 0.57 | 0.32 → 0.41 | 0.22 → 0.17 | 0.96 → 0.85 | 2 → 12; 20 → 26 |
+| the followers that send the 3.7 GiB | 0.50 → 0.69 | 0.26 → 0.50 | 0.11 → 0.14 | 1.13 → 0.68 | 0 → 51; 15 → 24 |
+| those that take it | 0.43 → 0.54 | 0.39 → 0.64 | 0.38 → 0.23 | 0.80 → 0.58 | 5 → 11; 18 → 55 |
+
+The last of the 499 were services of about 15 MiB that had waited in the queue for 11 to 12 s, and the hottest service. Followers still leave 0.85 cores idle.
 
 ## Three of seven away
 
@@ -32,8 +56,13 @@ It follows the time that the worst leader is denied: see [the wait on small mach
 |---|---|---|---|---|---|
 | A | a518d950 | 0.23 | 9.6% | 4.8 s; 8.5 s | 1,421 MiB |
 | B | with [a spared follower](a-weak-majority.md) | 0.08 | none | 181 ms; 801 ms | 2,741 MiB |
+| D | 32879b38 | 0.26 | **22%** | 8.8 s; **12.1 s** | 901 MiB |
+| D | a518d950, straight afterwards | 0.25 | 0.13% | 2.9 s; 7.0 s | 980 MiB |
 
-The second run had far quieter hosts, so it doesn't show what that change gains. Its memory was S2750.
+**These runs don't show that sparing and refusing gain anything, and on D the new build did worse.** The run on B had far quieter hosts. Its memory was S2750.
+On D each run killed other replicas. In the new build's, group 1 then needed two followers that were denied 0.76 and 0.96 cores, and it stood still for 8 s ([S2751](bugs/S2751-a-needed-follower-is-behind.md)). Nearly all calls were refused meanwhile, and a tenth to a half for 25 s more.
+In the old build's run no host of those three groups was denied over 0.6. So luck explains some of the difference, and how much is not known. Repeat it with the same victims.
+
 
 ## Far zones
 
