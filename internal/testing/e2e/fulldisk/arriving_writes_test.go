@@ -35,9 +35,14 @@ func TestAServiceThatGrowsDuringItsMoveDoesNotStopTheDestination(t *testing.T) {
 	f.must(late.Cut(0))
 	time.Sleep(2 * time.Second) // until the replicas have measured their disks
 
-	id := f.move("mover", 0)
+	id := f.move("mover", 1<<30) // with a rate each replica asks the source itself, and no peer passes pages on to the late one
 	time.Sleep(time.Second)
+	f.awaitMove(id, "had its copy", func(m *apiv1.Move) bool { return m.Copied >= 1<<20 || m.Phase > apiv1.Phase_PHASE_COPYING })
 	hog := f.flood("mover", 0, 0)
+	f.awaitStores(hog, 1)
+	if m := f.awaitMove(id, "was listed", func(*apiv1.Move) bool { return true }); m.Phase != apiv1.Phase_PHASE_COPYING {
+		t.Fatalf("the move should still wait for the late replica, so that the new values come through the log: %v", m)
+	}
 	f.awaitStores(hog, *diskMiB*5/16)
 	hog.stop()
 	m := f.awaitMove(id, "ended", func(m *apiv1.Move) bool { return m.Phase.Ended() })
