@@ -30,7 +30,25 @@ The model needed one rule more: a page is passed on only to a fetch of its own r
 
 In the simulation, with one passer of six killed, cut off, slow or damaging its pages at each step, the source sends 1.0 to 1.2 times the state, and a majority has its copies at most 0.6 s later.
 
-**What is weaker.** All copies now have the same pages. So a replica of the source that sends wrong pairs under a right checksum spoils all seven, where it spoiled up to four, and the move is aborted.
+## A wrong sender
+
+All copies now have the same pages. So a replica of the source that sends wrong pairs under a right checksum spoils all seven, where it spoiled up to four. At first that aborted the move.
+
+Now a replica erases its first wrong copy at once, and only its second counts toward an abort. It fetches that one from a single sender, the next after its last counterpart. So one wrong sender spoils its own
+receiver's copy, and perhaps that of the replica whose counterpart leads. Those two fetch theirs again at the takeover, from the next sender.
+
+[Erasing a copy](who-holds-the-copy.md) makes a replica replay its log from its checkpoint, and here all seven do so at once. So for five minutes all copies from that source have one sender and no passer, and so do they after a wrong staged copy.
+
+| option | why not |
+|---|---|
+| Compare the copy's sum with the source's total after each round, as a staged copy does | It needs no replay. But under writes a round's pages are of different indices, and there is no total to compare with. |
+| Try again only if pages were passed on | That has to be remembered through a restart, and two senders for each copy can spoil a majority too. |
+| Try again with two senders, as a direct copy has | Again up to four are spoiled. |
+
+In the simulation, between groups of 7, with a sender that spoils every page: a move of 1 MiB under calls takes 4.4 to 4.7 s, and the destination's callers wait up to 20 ms, since its log is short.
+Twelve moves in one order all end, after 38 replays on the seven replicas. With four or six wrong senders the move is aborted after 7.3 to 7.6 s, which includes the second copy.
+
+**What is left.** In a source of 3, one follower may send two of the three second copies, and the move is aborted. And a busy destination answers nothing while all its replicas replay, as after a restart. That has not been timed on real machines.
 
 ## What it gains, and what it costs
 

@@ -58,7 +58,7 @@ to wait for a replica that keeps missing copies, where the moves themselves used
   a minority lost. It was first kept in the replicated state, with the fact that releases the source. The model found a dead end in that: after
   the restart that entry may never be committed again, because the waiting replica doesn't count. It is now written beside the commit index, in each frame of the log.
 - **A wrong copy can't simply be dropped**, since its writes are mixed with others in the cache and in a running checkpoint. The replica erases it
-  and replays its log from the last checkpoint, without leaving consensus. It does so only at the takeover: a wrong digest usually means that the
-  source has diverged, and that move is about to be aborted.
+  and replays its log from the last checkpoint, without leaving consensus. It does so [at once the first time](passing-pages-on.md#a-wrong-sender), and after that only at the takeover: a
+  second wrong digest usually means that the source has diverged, and that move is about to be aborted.
 - **A single copy is fetched from the source,** and [from a peer](bugs/S8-waiting-replicas-stop-their-group.md) only between the seal and the end of the move. A replica that
   returns after the source has freed its copy therefore takes a peer's whole state, as it would if it were behind the log.

@@ -9,7 +9,6 @@ import (
 	"meridian/internal/replica/transfer"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
-	"meridian/internal/storage/store"
 )
 
 // This file joins the copies of arriving services (host/copy.go) to the lanes that fetch and verify them.
@@ -73,10 +72,18 @@ func (a *applier) verifyCopies() {
 			if a.host != h {
 				return
 			}
+			var wrong []host.Claim
 			for _, v := range verdicts {
-				a.r.cfg.Event("copy read back")
+				if a.r.cfg.Event("copy read back"); !v.Matches && a.triesAgain(v.Move) {
+					a.r.cfg.Event("wrong digest")
+					wrong = append(wrong, v.Claim)
+					continue
+				}
 				h.Verified(v.Move, v.Matches)
 				a.reread(h, v.Claim, a.r.cfg.Limits.Transfer.RereadInterval.Get())
+			}
+			if len(wrong) > 0 {
+				a.tellControl(func() { a.r.discardCopies(wrong...) })
 			}
 			a.copyChanged()
 		})
@@ -93,6 +100,12 @@ func (a *applier) verifyCopies() {
 	if a.writing {
 		a.r.verifier.Lane.Do(verify)
 	}
+}
+
+// triesAgain reports whether a wrong copy is fetched again before it counts toward an abort. A group's first copies all have the same
+// pages, so one wrong sender spoils them all. The second ones each have a sender of their own. See journal/passing-pages-on.md.
+func (a *applier) triesAgain(move grid.MoveID) bool {
+	return a.discarded[move] == 0 && slices.Contains(a.tasks.Lacking, uint64(move))
 }
 
 // reread has a verified copy read again after a pause, and so on for as long as it waits for its commit. Usually that
@@ -139,7 +152,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	case awaited.Move == 0:
 		return false
 	case awaited.Wrong:
-		a.tellControl(func() { r.discardCopy(awaited.Space) })
+		a.tellControl(func() { r.discardCopies(host.Claim{Move: awaited.Move, Space: awaited.Space}) })
 	default:
 		r.cfg.Event("waited for a copy")
 		generation := a.generation
@@ -155,14 +168,17 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	return true
 }
 
-// discardCopy erases a copy that is wrong, so that it is fetched again. The copy's writes are mixed with the others in
+// discardCopies erases copies that are wrong, so that they are fetched again. A copy's writes are mixed with the others in
 // the cache, so the state goes back to its last checkpoint, and the log is replayed from there.
-func (r *Replica) discardCopy(space store.SpaceID) {
-	r.cfg.Log.Warn("the copy of a service that is moving in doesn't match its digest, and will be fetched again")
+func (r *Replica) discardCopies(wrong ...host.Claim) {
 	r.recovery.reopenState("copy discarded", func(done func()) {
-		if err := r.store.Discard(space); err != nil {
-			r.fail(err)
-			return
+		for _, c := range wrong {
+			r.cfg.Log.Warn("the copy of a service that is moving in doesn't match its digest, and will be fetched again", "move", c.Move)
+			if err := r.store.Discard(c.Space); err != nil {
+				r.fail(err)
+				return
+			}
+			r.applier.lane.Do(func() { r.applier.discarded[c.Move]++ })
 		}
 		done()
 	})

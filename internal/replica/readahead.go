@@ -119,6 +119,9 @@ func (a *applier) wantCopies() {
 			wanted, room = append(wanted, c.Copy), room-c.Bytes
 		}
 	}
+	for i, c := range wanted {
+		wanted[i].Discarded = a.discarded[c.Move]
+	}
 	slices.SortFunc(wanted, func(a, b host.Copy) int { return cmp.Compare(a.Move, b.Move) })
 	if !slices.Equal(wanted, l.wanted) {
 		l.wanted = wanted

@@ -38,7 +38,7 @@ var fixed = map[string]string{
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.RequestBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.firstOverrunShift transfer.catchUpBytesPerSecond replica.guessedSpeed`,
-	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
+	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.suspectIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.maxUserKeys registry.maxUserKeyBytes registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,

@@ -32,6 +32,7 @@ type end struct {
 	roster
 	// avoidedUntil is for each replica that has lately given no page. An order's many short copies would each lose that time again.
 	avoidedUntil [grid.MaxReplicas]time.Duration
+	suspectUntil time.Duration // see Puller.suspect
 }
 
 // A rest is what a group's budget has last asked for.

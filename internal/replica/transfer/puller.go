@@ -86,6 +86,9 @@ func (p *Puller) newPull(c host.Copy) *pull {
 	if c.Move == 0 {
 		return l
 	}
+	if c.Discarded > 0 {
+		p.suspect(c.Source)
+	}
 	var willing []int
 	for i, until := range p.end(c.Source).avoidedUntil[:p.replicas(l)] {
 		if until <= now {
@@ -358,12 +361,13 @@ func (p *Puller) senders(l *pull) grid.GroupID {
 func (p *Puller) replicas(l *pull) int { return p.Sizes(p.senders(l)) }
 
 // counterpart returns the sender that has our index, or else one of its own for each move, so that none has to serve two of us in all moves.
+// After each wrong copy it is the next.
 func (p *Puller) counterpart(l *pull) int {
 	self, n := uint64(p.Self.Index), uint64(p.replicas(l))
-	if self < n {
-		return int(self)
+	if self >= n {
+		self += uint64(l.Copy.Move)
 	}
-	return int((self + uint64(l.Copy.Move)) % n)
+	return int((self + uint64(l.Discarded)) % n)
 }
 
 // changeSenders is for a copy that is needed, and that the source doesn't give. A peer that has taken the service over

@@ -46,6 +46,7 @@ func (p *Puller) endStagedRound(l *pull) {
 	case l.at.Sum != r.total:
 		p.Event("wrong digest")
 		l.lost = true
+		p.suspect(l.Source)
 		p.turn(l)
 	default:
 		p.Event("staged copy refreshed")

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"meridian/internal/protocol/grid"
 )
 
 // One link between two machines is often slower than either machine, so a long round is fetched from two
@@ -25,7 +27,17 @@ type nextStripe struct {
 
 // mayStripe reports whether a copy may have a second sender. One that is held back or in trouble has no use for it.
 func (p *Puller) mayStripe(l *pull) bool {
-	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.replicas(l)-1
+	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.replicas(l)-1 &&
+		l.Discarded == 0 && p.World.Elapsed() >= p.end(l.Source).suspectUntil
+}
+
+// suspectIntervals is for how many of its timeouts a puller remembers that a copy from a source was wrong.
+const suspectIntervals = 600
+
+// suspect gives each copy from a source one sender for a while, and so no passer. A wrong sender then spoils only a minority of a move's
+// copies. Otherwise each move of a long order would make the whole destination replay its log.
+func (p *Puller) suspect(source grid.GroupID) {
+	p.end(source).suspectUntil = p.World.Elapsed() + suspectIntervals*p.Limits.FetchTimeout.Get()
 }
 
 // stripeBytes is short enough for all of a stripe's pages to be in flight at once, though its sender can only estimate.

@@ -57,6 +57,8 @@ type Copy struct {
 	Urgent bool // see control.Pace
 	// Staged says that the copy is made ahead of its order, and KeptFresh that enough replicas have had it.
 	Staged, KeptFresh bool
+	// Discarded counts the move's wrong copies that this replica has erased. The replica sets it, and not the host.
+	Discarded int
 }
 
 // An Offer is a space that a destination may read, as it is at index Since or any later one.

@@ -92,6 +92,11 @@ func withStrayValue(frame []byte) []byte {
 	if grid.FrameKind(frame[0]) != grid.FramePage || at < 0 {
 		return frame
 	}
+	return withChangedPair(frame, at+2)
+}
+
+// withChangedPair changes a byte among a page's pairs, and gives the page the checksum for that.
+func withChangedPair(frame []byte, at int) []byte {
 	// A checksum of the page's head and its pairs comes first, and shows where the one ends.
 	sum := func(frame []byte, pairs int) []byte {
 		return wire.Fixed(nil, xxh3.Hash(frame[pairs:])^xxh3.HashSeed(frame[9:pairs], 1))
@@ -99,7 +104,7 @@ func withStrayValue(frame []byte) []byte {
 	for pairs := 9; pairs < at; pairs++ {
 		if bytes.HasPrefix(frame[1:], sum(frame, pairs)) {
 			frame = slices.Clone(frame)
-			frame[at+2] = 1
+			frame[at] ^= 1
 			copy(frame[1:], sum(frame, pairs))
 			break
 		}

@@ -6,6 +6,21 @@ var mutants = []mutant{
 		"round := roundID{f.move, f.since}",
 		"round := roundID{f.move, 0}",
 	}}},
+	{"give-up-after-one-wrong-copy", []edit{{
+		"internal/replica/copies.go",
+		"a.discarded[move] == 0 &&",
+		"a.discarded[move] < 0 &&",
+	}}},
+	{"fetch-wrong-copies-for-ever", []edit{{
+		"internal/replica/copies.go",
+		"a.discarded[move] == 0 &&",
+		"a.discarded[move] >= 0 &&",
+	}}},
+	{"share-the-pages-of-a-suspect-source", []edit{{
+		"internal/replica/transfer/puller.go",
+		"		p.suspect(c.Source)\n",
+		"		p.end(c.Source)\n",
+	}}},
 	{"sum-a-passed-page-anew", []edit{{
 		"internal/replica/transfer/transfer.go",
 		"if pairsSum == 0 {",

@@ -14,6 +14,10 @@ const simPackage = "./internal/testing/sim"
 // scenarios has, for each mutant that seeds are slow to catch, a test that must fail with it.
 var scenarios = map[string]scenario{
 	"pass-on-a-page-of-another-round":        {"./internal/replica/transfer", "TestAPasserSharesOnlyThePagesOfOneRound"},
+	"give-up-after-one-wrong-copy":           {simPackage, "TestOneWrongSenderCostsAMoveOnlyTime"},
+	"fetch-wrong-copies-for-ever":            {simPackage, "TestAMoveFromMostlyWrongSendersIsAborted"},
+	"share-the-pages-of-a-suspect-source":    {simPackage, "TestAWrongSenderSpoilsOnlyAMinorityOfTheNextMovesCopies"},
+	"take-over-with-a-wrong-copy":            {simPackage, "TestAMoveFromMostlyWrongSendersIsAborted"},
 	"sum-a-passed-page-anew":                 {"./internal/replica/transfer", "TestDamageInAPassersMemoryShows"},
 	"run-ahead-of-the-majority":              {"./internal/replica/transfer", "TestAPasserKeepsItsPeersNearTheMajority"},
 	"ask-a-silent-passer-again":              {simPackage, "TestACopyOutlivesAPasser"},
