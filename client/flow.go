@@ -327,8 +327,8 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	if o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
 	}
-	if o.Code == outcome.UnknownSession && c.doubted && c.wasFirst && !c.orphaned && !f.closed && l.now-f.ranAt >= flowTTL {
-		o.Code = outcome.Expired // the service has forgotten the numbers before it, which nobody will send again, so it can never run
+	if isGap(o.Code) && c.doubted && c.wasFirst && !c.orphaned {
+		o.Code = outcome.Expired // the service has forgotten or lost the numbers before it, which nobody will send again, so it can never run
 	}
 	switch code := o.Code; {
 	case code == outcome.Timeout:

@@ -32,3 +32,22 @@ func TestACallInDoubtDoesNotBlockASessionThatItsServiceHasForgotten(t *testing.T
 	d.next("c 0/3/2").answer(outcome.UnknownSession)
 	d.next("c 1/1/0")
 }
+
+// S2900. A revived service has none of the session's calls, or only those from before its move to the lost group.
+func TestACallInDoubtDoesNotBlockASessionWhoseCallsARevivalHasLost(t *testing.T) {
+	for _, code := range []outcome.Code{outcome.UnknownSession, outcome.Gap} {
+		d := newDesk(t, Config{})
+		d.call("a", "b")
+		a, b := d.next("a 0/1/0"), d.next("b 0/2/0")
+		a.answer(outcome.Replied)
+		b.answer(outcome.Replied)
+		d.ended("a", "b")
+		d.call("c")
+		d.next("c 0/3/2").conn.Close()
+		c := d.next("c 0/3/2")
+		c.answer(code)
+		d.ended("c outcome unknown expired")
+		d.call("d")
+		d.next("d 1/1/0")
+	}
+}

@@ -32,8 +32,7 @@ type model struct {
 	acked    map[string]uint64 // by session
 	steps    int               // with faults
 	step     int
-	expired  int  // stamps below this are too old
-	forgot   bool // a session, and far sooner than a real service would
+	expired  int // stamps below this are too old
 
 	// The service's era is the step. If its clocks were ahead, it has forgotten every stamp, and runs only calls with recent eras.
 	wasAhead bool
@@ -107,7 +106,7 @@ func (m *model) serve(a modelAttempt) pipeline.Outcome {
 		return pipeline.Outcome{Code: outcome.Replied, Era: era}
 	}
 	if s == nil || m.step < m.steps && !m.brief && (s.newest < m.expired && m.IntN(16) == 0 || m.wasAhead && s.era <= m.staleEra && m.IntN(2) == 0) {
-		m.forgot, s = m.forgot || s != nil, new(modelSession)
+		s = new(modelSession) // far sooner than a real service would forget it, but as a revived one does
 		m.sessions[string(a.Session)] = s
 	}
 	ran := uint64(len(s.bodies))
@@ -303,9 +302,6 @@ func searchModel(t *testing.T, in setting) {
 				m.pass(flowTTL)
 			}
 			m.collect()
-		}
-		if m.forgot { // its calls in doubt can then only expire
-			m.expired = m.step
 		}
 		m.settle()
 		m.call(calls + 1)

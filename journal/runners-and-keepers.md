@@ -98,7 +98,7 @@ That would not pay for a leader that has no state for moves, questions or its ow
 
 Of 1,110 seeds with keepers, of all kinds and on three builds, two failed. Neither seems to come from keepers, and neither was reproduced without them.
 
-- An egress seed: a backup had a session's first call, and the next five were lost with their group. After `stale_era` the simulation's client kept its number, and was told `gap` for ever.
+- An egress seed ([S2900](bugs/S2900-a-session-was-shut-out-after-a-revival.md)): a revived service had a session's first call, and the next five were lost with their group. After `stale_era` the simulation's client kept its number, and was told `gap` for ever.
 - A rollout seed: a group of seven switched builds with one replica lost, and three that had restarted just before. It then waited for `trust-disks`, which the simulation didn't give.
 
 Five mutants were each caught by a scenario. One test on real processes covered a backup, two lost runners, moves both ways, a restart and a restore. No check from outside was made, and no rollout of real processes.

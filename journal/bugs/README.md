@@ -502,6 +502,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S941](S941-a-doubt-never-ended-at-a-low-rate.md): after one outage, a TypeScript client with a low rate never called again.
 - [S943](S943-short-lived-typescript-clients.md): short-lived TypeScript clients left their service `busy`.
 - [S967](S967-a-forgotten-session-was-shut-out.md): a Go session was shut out for 5 minutes after its gateway had been cut off for 10.
+- [S2900](S2900-a-session-was-shut-out-after-a-revival.md): after a revival, a call in doubt could shut a Go session out for 5 minutes, and the manual gave no way out of `gap`.
 - [P812](P812-a-refusal-for-the-cpu-quota-stops-a-session.md): at a quota of CPU, a session's calls waited up to 9 s to be refused.
 
 ## Timers or messages lost their order

@@ -135,6 +135,7 @@ func (s *simulation) attempt(c *call) {
 func (s *simulation) attemptThrough(g *gateway, c *call) {
 	c.attempts++
 	attempt, from, madeAt := c.attempts, c.session, s.Now()
+	wasFirst := from.received() >= c.number-1
 	again := func() {
 		if c.outcome == nil && c.attempts == attempt {
 			s.count("client resent")
@@ -149,7 +150,10 @@ func (s *simulation) attemptThrough(g *gateway, c *call) {
 		Eras: from.eras, Era: c.era, Deadline: s.deadlineOf(c), InDoubt: from.marksAll || s.lively && attempt%2 == 0,
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)
-		if hear(o); !s.take(c, s.takeEra(c, o)) {
+		if hear(o); o.Code == code.Gap && wasFirst && c.outcome == nil && from.service.revivals > 0 {
+			o.Code = code.UnknownSession // a move's source had only the beginning of the session, and nobody will send the rest again
+		}
+		if !s.take(c, s.takeEra(c, o)) {
 			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
 		}
 	})

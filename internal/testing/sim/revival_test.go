@@ -205,6 +205,33 @@ func TestSurvivorsAreUntouchedByARevival(t *testing.T) {
 	}
 }
 
+// A service comes back as it left its move's source, with a session's first call and not its second. The third has the new era, and is told of a gap.
+func TestASessionEndsIfARevivalKeepsOnlyItsBeginning(t *testing.T) {
+	shape := calm(3, 3)
+	shape.refusals = true
+	scenario(t, shape, func(s *simulation) {
+		lost, b := s.deployOn(0, 1)[1], s.newBackups()
+		b.mustTake()
+		from := s.newSession(lost)
+		from.eras = router.ClientsEra
+		s.outcomeOf(s.perform(from, testservice.Task{}))
+		s.watch.promptly = phaseCommitted
+		s.when(phaseCommitted, func(*sighting) { s.cutLinks(2, grid.Registry) }) // so the move never settles
+		s.awaitPhase(s.startMove(lost, 2), phaseCommitted)
+		s.outcomeOf(s.perform(from, testservice.Task{}))
+		s.killGroup(s.groups[2])
+		b.reviveLast()
+		s.forgetLines(lost)
+		s.expectReply(lost, grid.MethodResume, "", grid.RevivalOver)
+		s.expectEvent("service revived from its old copy")
+
+		lost.era = s.asOperator(lost.address, grid.MethodResume, nil).Era
+		next := s.perform(from, testservice.Task{})
+		s.expect(s.outcomeOf(next).status == grid.UnknownSession && from.over, "the call behind the lost one ended with the status %d", next.outcome.status)
+		s.expect(!s.handled[next.outcome.callID], "it has run")
+	})
+}
+
 // Such a backup would lack the service's state, and count for a prune that removes the one which has it.
 func TestNoBackupIsTakenUntilARevivedServiceIsLoaded(t *testing.T) {
 	scenario(t, calm(3, 3), func(s *simulation) {
