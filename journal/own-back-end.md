@@ -108,3 +108,21 @@ The routines for marks and look-ups are a third of what is left of the guest's t
 
 **Sharing code between modules** was not tried. The benchmark's modules differ by one function that nothing calls, so sharing equal code would make them one.
 Real Go modules have the same runtime, but with other addresses in its constants.
+
+## A second review
+
+A model that had written none of the code read all of `x64`, `wasm`, `rewrite`, `meter` and `native`, and the host's side of them. It found no way out of the sandbox, no read of what another tenant had left, and no wrong calculation.
+It found two ways around the fuel, and both are mended:
+
+- [H2970](bugs/H2970-returning-calls-ran-without-fuel.md): calls that returned ran on without fuel, with either compiler.
+- [H2971](bugs/H2971-a-reject-made-a-deep-stack-cheap.md): a reject made a deep stack cheap. With the largest frames, the two compilers also gave different outcomes.
+
+| Suspected | Tried | Result |
+|---|---|---|
+| The generator makes trees, so it never branches over spare operands. | A second one, `walk_test.go`, which takes whatever is on the stack. 8,000 calculations on a poisoned stack. | None differed. A planted fault in such branches failed its first seed, and passed 200 of the trees. |
+| Imports, empty entries and equal signatures in the table, and indices that wrap. | `TestCallsThroughTheTable` | Right, and alike on both compilers. |
+| A damaged module panics, or only one compiler accepts it. | 10,149 small modules with changed bytes, of which 1,607 loaded. That test was not kept. | Both gave the same errors, outcomes and fuel. |
+| Compiling is quadratic somewhere. | Seven shapes, such as 12,000 nested loops, 100,000 functions and tables of 500,000 branches. | Six took 0.3 to 5 s on a busy machine. One was refused at 1 GiB. |
+
+**What remains.** Calls with 64 arguments and results made 47 MB of machine code from a module of 57 KB. Only the check's 1 GiB and the rewriter's budget bound that.
+The verifier proves confinement and no more. It would pass a division that ends the process, or a read of a stale slot, so those rest on the tests. Nothing was run on arm64.

@@ -190,11 +190,11 @@ func (p *instance) enter(export string) error {
 	}
 	cause := p.failure
 	switch {
+	case h.tooDeep: // even after a reject, so that it takes all the fuel: such a stack costs milliseconds
+		cause = ErrTooDeep
 	case cause != nil:
 	case p.runner.fuel() < 0:
 		cause = ErrOutOfFuel
-	case h.tooDeep:
-		cause = ErrTooDeep
 	default:
 		cause = p.trap(h.trap, h.trap == "unreachable")
 	}

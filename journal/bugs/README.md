@@ -364,6 +364,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [S441](S441-short-steps-rested-a-service-as-a-long-one.md): many short steps rested a service as one long one does, again and again.
 - [S690](S690-a-resting-service-kept-its-group-logging.md): a service that rested, or waited for its quota, kept its group logging empty entries.
+- [H2970](H2970-returning-calls-ran-without-fuel.md): calls that returned ran on without fuel.
+- [H2971](H2971-a-reject-made-a-deep-stack-cheap.md): a reject made a deep stack cheap, and the compilers could disagree on it.
 - [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
 - [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
 - [H800](H800-listing-tokens-takes-the-registry-down.md): one tenant that lists its tokens takes the registry down.

@@ -1,6 +1,9 @@
 package rewrite
 
-import "meridian/internal/sandbox/wasm"
+import (
+	"meridian/internal/sandbox/meter"
+	"meridian/internal/sandbox/wasm"
+)
 
 // wazero gives a slot in the native frame to each value that ever has to leave its register, and never uses a slot twice.
 // Which values do depends on the processor, so slots counts all that could. It leaves out only these:
@@ -45,7 +48,10 @@ func (f *function) frame() int64 {
 	forWazero := min(8*count, 2*f.size.bytes())
 	// Package x64 has a slot for each local and each depth, and checks its frames against this figure.
 	// It is the larger only if the depth exceeds all the values counted by over 32, as only copies of variables can make it.
-	return max(forWazero, 8*int64(len(f.locals)+f.slots.depth+addedSlots))
+	forOwn := 8 * int64(len(f.locals)+f.slots.depth+addedSlots)
+	// Nothing tests the fuel as calls return, so each that is under way can run to its end. A byte for each instruction bounds
+	// that work by the stack's size. It is the largest only for code that makes next to no values.
+	return max(forWazero, forOwn, min(int64(f.slots.clock), meter.MaxFrame))
 }
 
 // followSlots counts an instruction. The scopes are still those from before it.

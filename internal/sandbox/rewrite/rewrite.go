@@ -3,7 +3,8 @@
 // The rewritten module computes what the original does, except that:
 //
 //   - It pays for each instruction from the global Fuel before running it, and
-//     traps at the next call or loop once that is negative.
+//     traps at the next call or loop once that is negative. Stack bounds what
+//     can run meanwhile: see frame.go.
 //   - It also pays for the loads, and the code, that would miss a small cache.
 //   - Each call takes an upper bound of its native frame from the global Stack,
 //     and traps if that is negative, long before the engine's stack is full. So

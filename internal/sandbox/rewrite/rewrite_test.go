@@ -171,3 +171,25 @@ func TestDepthIsGivenBack(t *testing.T) {
 		}
 	}
 }
+
+// Only calls and loops test the fuel, so each call that is under way can run to its end without any.
+func TestCallsThatReturnCannotRunFarBeyondTheirFuel(t *testing.T) {
+	const fuel = 10_000_000
+	copies := slices.Repeat(wasm.Code{}.Op(wasm.LocalTee, 0).Op(wasm.GlobalSet, 0).Get(0), 10_000) // which make no values
+	for _, depth := range []int32{1000, 20_000} {
+		m := &wasm.Module{Exports: []wasm.Export{{Name: "entry"}}}
+		m.AddGlobal(wasm.Global{Type: wasm.I32, Mutable: true, Init: wasm.Code{}.I32(0)})
+		// The long arm ends the stretch, so the copies are paid for after the call.
+		descend := wasm.Code{}.Get(0).Op(wasm.If).Get(0).I32(1).Op(wasm.I32Sub).Op(wasm.Call, 0).Op(wasm.Drop)
+		body := slices.Concat(descend, slices.Repeat(wasm.Code{}.Get(0).Op(wasm.Drop), longStretch).Op(wasm.End).Get(0), copies)
+		m.AddFunc(wasm.Signature{Params: valueTypes[:1], Results: valueTypes[:1]}, nil, body)
+		for name, e := range compilers {
+			instance := rewritten(t, e, m.Encode())
+			instance.ExportedGlobal(Fuel).(api.MutableGlobal).Set(fuel)
+			_, err := instance.ExportedFunction("entry").Call(t.Context(), uint64(depth))
+			if left := int64(instance.ExportedGlobal(Fuel).Get()); left < -meter.MaxStack || depth == 1000 && err != nil {
+				t.Errorf("%s, %d calls deep: %d fuel is left, and the error is %.40v", name, depth, left, err)
+			}
+		}
+	}
+}

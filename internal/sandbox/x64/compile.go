@@ -56,7 +56,7 @@ type Layout struct {
 
 const (
 	functionAlignment = 16
-	// maxCode keeps all distances within 32 bits. A module of the largest size has a tenth of it.
+	// maxCode keeps all distances within 32 bits. Only hostile code comes near: a call with 64 arguments and results takes 1.7 KB.
 	maxCode = 1 << 30
 )
 

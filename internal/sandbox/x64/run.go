@@ -78,7 +78,7 @@ type Workspace struct {
 }
 
 const (
-	stackBytes = meter.MaxNativeStack
+	stackBytes = meter.MaxNativeStack + 1<<20 // with the control
 	guardBytes = 2 * meter.MaxFrame
 )
 

@@ -17,7 +17,8 @@ import (
 //   - A jump leads to an instruction of the function, and never into a sequence that must run whole. A call leads to the start of
 //     a function or a routine. Those through a table follow a test of their index.
 //
-// It says nothing of results, marks or fuel. The tests of package rewrite compare those with an interpreter's.
+// It says nothing of results, marks or fuel, nor of reads of what another guest has left in a register or a frame. Nor does it rule
+// out a fault that ends the process, such as an untested division. The tests of package rewrite compare all those with an interpreter.
 func (m *module) verify() {
 	v := verifier{module: m}
 	for i, frame := range m.layout.Frames {
