@@ -122,6 +122,59 @@ The machine's CPUs waited 85, 77 and 89 s for the host's, which is much. Most of
 With none refused, queries carry 5.0 times the reads that calls do, which just meets the target of 5. Overloaded, they answer about 5.6 times as many.
 At 20,000 the writes' p99 is 2.3, 1.8 and 2.0 times that with no reads, which **misses** the target of 1.5.
 
+## After the changes to the budget, the copies and the gaps
+
+Those changes had had only single runs, of which some looked worse. So each series here ran in turn with a518d950, which is from before them, with a new seed for each pair.
+Both were built with the profile, and each series had a fresh quiet machine of 32 cores. **Every run passed.** No call was refused unless a table says so, and no run has a star.
+
+### The large order
+
+`busy-order` ran for 23 s, with b3763650 and seeds 27601 to 27603. Each run on the disk wrote about 13 GiB with its loading, so all met the point, near 8 GiB, at which that disk's flushes turn slow.
+
+| | figure | a518d950 | this build |
+|---|---|---|---|
+| in memory | the large order, s | 11.2, 6.3, 6.3 | 5.6, 5.8, 4.7 |
+| | the urgent order, s | 0.59, 0.37, 0.29 | 0.31, 0.39, 0.34 |
+| | longest wait, ms | 119, 52, 54 | 60, 67, 47 |
+| | `bystander_p99_ratio` | 5.2, 1.9, 1.9 | 2.8, 2.2, 2.8 |
+| | their p99 during the order, ms | 70, 37, 36 | 38, 40, 30 |
+| on the disk | the large order, s | 14.6, 8.2, 8.7 | 11.1, 7.6, 10.4 |
+| | the urgent order, s | 0.51, 0.45, 0.36 | 0.47, 0.39, 0.31 |
+| | longest wait, ms | 131, 123, 68 | **184**, 93, **156** |
+| | `bystander_p99_ratio` | 5.4, 3.0, 3.7 | **7.0, 3.4, 8.3** |
+| | their p99 during the order, ms | 75, 72, 47 | **120**, 66, **98** |
+
+In memory the order is shorter, and the waits are alike. **On the disk the waits were worse in two pairs of three.** All six longest waits there fell between seconds 14 and 16, and five went mostly to flushes.
+
+### Large services
+
+1c3d8a7e ran in memory, with seeds 27611 to 27613. `four-gigabytes` ran for 19 s with its order at 6, and `busy-gigabyte` for 16 s.
+
+| workload | figure | a518d950 | this build | target |
+|---|---|---|---|---|
+| `four-gigabytes` | the move, s | 21.2, 6.9, 7.1 | 8.4, 7.6, 7.5 | 10: met |
+| | stall, ms | 18, 62, 19 | 15, 16, 19 | |
+| | `bystander_p99_ratio` | 1.6, 2.7, 1.9 | 1.8, 1.9, 1.7 | 1.5: **missed** |
+| `busy-gigabyte` | the move, s | 9.3, 8.2, 7.6 | 8.8, 10.0, 8.5 | 5: **missed** |
+| | stall, ms | 42, 32, 30 | 23, 25, 23 | |
+| | `bystander_p99_ratio` | 0.94, 0.94, 0.92 | 0.87, 0.74, 0.81 | 1.5: met |
+
+**Both moves are about half a second longer at the median,** and their stalls are shorter. The move of 21.2 s outlasted its traffic, and was not traced.
+It was its machine's first run, so the single runs of 11.6 and 18.1 s may have measured a machine whose memory had not been touched yet. That is a guess.
+
+### Faults at the peak
+
+`peak-faults` ran for 43 s on the disk, with 1c3d8a7e and seeds 27621 to 27623. The three replicas were killed at second 3, the order came at 23, and the leader was killed at 33. Each run wrote 11 to 13 GiB, and no slow flushes showed.
+
+| figure | a518d950 | this build | target |
+|---|---|---|---|
+| longest wait, ms | 295, 218, 163 | 189, 173, 228 | 500: met |
+| the order, s | 3.8, 2.7, 1.7 | 1.7, 0.9, 2.3 | |
+| stall, ms | 295, 133, 122 | 150, 136, 169 | |
+| the highest median of a second after the leader's kill, ms | 24, 24, 22 | 23, 23, 24 | |
+
+An earlier run with the [shorter gaps](the-wait-on-small-machines.md) had medians of 83 to 214 ms after the kill. That did not come again in these three.
+
 ## Not measured
 
-`peak-return` by itself and its time to be level again, `peak-faults`, `peak-leader`, `peak-freeze`, `busy-gigabyte`, `four-gigabytes`, and the families `upheaval` and `wander`.
+`peak-return` by itself and its time to be level again, `peak-leader`, `peak-freeze`, and the families `upheaval` and `wander`.
