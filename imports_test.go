@@ -28,7 +28,7 @@ var floors = []string{
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world. So are all in statemachine.
-var pure = strings.Fields("admission budget carriers catchup consensus cpus handover pacing queries readindex transfer replica router egress fanout balance landscape autopilot health timeline stall upgrade")
+var pure = strings.Fields("admission budget carriers catchup clocks consensus cpus datadir handover pacing queries readindex transfer replica router egress fanout balance landscape autopilot health timeline stall upgrade")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 

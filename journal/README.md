@@ -22,11 +22,13 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [a-large-moves-two-stalls](a-large-moves-two-stalls.md): opening a copy's tables before its takeover, and touching memory before its mirror.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
 - [slow-spells](slow-spells.md): telling a flood from a group that is slow for a while.
+- [a-needed-follower](a-needed-follower.md): attempts to shorten the wait for a follower that is behind, or for a group that has restarted, and why none was kept.
 - [a-weak-majority](a-weak-majority.md): sparing a slow follower that its group needs, and refusing what that group can't do.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [upgrades-across-formats](upgrades-across-formats.md): halting each group at one entry, and when a replica may leave for the next build.
 - [one-layout](one-layout.md): converting earlier checkpoints so that no decoder guesses, and dropping the bridge.
 - [architecture-of-4810e2f4](architecture-of-4810e2f4.md): every mechanism of that release, with links to its reasons.
+- [packages-of-host-and-replica](packages-of-host-and-replica.md): which parts of the two largest types were cut loose, and which could not be.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
 
 ### Moves: the protocol
@@ -47,6 +49,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [tracing-an-order](tracing-an-order.md): what held the core during an order, and a signal for each kind of harm.
 - [idle-cores](idle-cores.md): copies on machines of two cores, and why yielding gives no priority there.
 - [calls-before-an-order](calls-before-an-order.md): tiny moves, short gaps and late checkpoints during an order.
+- [fresh-memory](fresh-memory.md): a huge page and the collector's sweeping each held a leader for 10 ms; the C library's arenas.
 - [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
@@ -154,6 +157,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [rules-of-time-and-recovery](rules-of-time-and-recovery.md): the mechanisms behind the promises on clocks, old disks and lost copies, on one page.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [runners-and-keepers](runners-and-keepers.md): three replicas run a busy group's entries and four take deltas, or a leader runs none. Both were built and rejected.
+- [a-warm-catch-up](a-warm-catch-up.md): a delta and a rollback keep the clean part of the cache.
 - [catching-up-by-a-delta](catching-up-by-a-delta.md): a follower that is far behind takes a peer's changes, and doesn't run the log.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [catching-up-in-spare-time](catching-up-in-spare-time.md): why calls waited for seconds when a lost zone came back.
@@ -235,13 +239,16 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [one-machine-after-the-profiles](one-machine-after-the-profiles.md): ten measurements on 32 cores, two of them beside 6f67fbe1, and two figures that got worse.
 - [the-last-comparison](the-last-comparison.md): the present build beside the released one and the first working one, and its other workloads on one machine.
 - [what the fixes of format 26 cost](what-the-fixes-of-format-26-cost.md): `throughput` beside a3ed2929.
+- [figures-of-many-builds](figures-of-many-builds.md): the manual's table as it was before it kept to one build.
 - [figures-of-format-27](figures-of-format-27.md): cooling, large orders and faults, beside 4810e2f4.
+- [the-figures-of-the-release](the-figures-of-the-release.md): the last build on one machine, beside 4810e2f4 and 2915993, with the method.
 - [four-groups-after-the-redesign](four-groups-after-the-redesign.md): the main job on 31 machines, and what is still in its way.
 - [where the time goes on separate machines](where-time-goes-on-separate-machines.md): the questions that were put to a cluster, and its answers.
 - [the full grid](the-full-grid.md): 343 replicas on machines of two cores, and what filled their leaders.
 - [where the time goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the hardware's limit.
 - [eight groups](eight-groups.md): an order, faults, far zones and real power cuts, on separate machines.
 - [the main job's targets](the-main-jobs-targets.md): each target for moves, its latest figure, and where the time of each miss goes.
+- [the last check of format 27](the-last-check-of-format-27.md): clients' records of the new features under faults, judged against each promise, and what no record covers.
 - [the last check of format 26](the-last-check-of-format-26.md): seeds, mutants and a soak, and what failed.
 - [the last check](the-last-check.md): seeds, mutants, a soak and the check from outside before the release, and what failed.
 - [replays](replays.md): how real time reached a seed, and the search for other ways.
@@ -250,6 +257,7 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [runs-of-the-outside-check](runs-of-the-outside-check.md): every run, with the failures.
 - [results-by-promise](results-by-promise.md): what those runs showed of each promise.
 - [trying-fixes-tenants-and-zones](trying-fixes-tenants-and-zones.md): an outside trial of the fixes of wrong answers, of tenants, zones and rollouts.
+- [trials-of-format-27](trials-of-format-27.md): rollouts, moves, revivals, the autopilot and the cache under faults, on real processes.
 
 ## Older words
 

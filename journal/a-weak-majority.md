@@ -26,7 +26,8 @@ A group that has all its replicas does none of this, so floods and pauses are ju
 The first version also refused calls to a group that was only slow to answer, as with flushes of 400 ms, where that helps nobody. So the first 256 KiB don't count unless calls wait in mailboxes too.
 It also refused quiet services as often as busy ones. Each gateway now lets in 20 calls a second to services that have no other under way, and have lately had none refused. The runs on real processes below are from before both rules.
 
-It also refused calls in ordinary short outages ([S2910](bugs/S2910-an-outage-was-taken-for-strain.md)). So a gateway now refuses none until it has 2,048 open.
+It also refused calls in ordinary short outages ([S2910](bugs/S2910-an-outage-was-taken-for-strain.md)). So a gateway now refuses none until 2,048 have piled up.
+It then goes on until the strain ends, and it counts no long polls ([S3060](bugs/S3060-a-pile-of-calls-was-kept.md)).
 
 Sparing adds some 15 ms to each entry, and a hiccup can begin it. So it lasts for 2 s at first, and for 8 and then 32 if the holding comes back.
 
@@ -90,8 +91,7 @@ Three of seven were killed in three groups and the registry, for 25 s, during th
 ## What is left
 
 - **A follower that is behind when it comes to be needed stops its group until it is level.** The calls of the first second wait for that. It may be 2 s behind, or twice as long as its last [delta](catching-up-by-a-delta.md) took, and it replays slowly.
-  No delta can bring it further than a peer's last checkpoint, since nothing later can be verified without it. A peer could run its log again, and save the last verified state.
-  By the times of a replay and of a delta that would have made about 5 s of those 7, and nothing of the 3 s on eight groups. It was not built.
+  No delta can bring it further than a peer's last checkpoint, since nothing later can be verified without it. A peer can run its log again to get further, but [that gained nothing](a-needed-follower.md).
 - Beyond those 20 calls, the refusals for the log take no account of who asks for most.
 - A call that reaches the group only by way of a further service is not refused for the log's backlog.
 - That follower may still be asked for a delta.

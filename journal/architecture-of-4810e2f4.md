@@ -83,7 +83,7 @@ These things change under load. Each may change how long a call takes, and none 
   The leader sends each entry at once only to its nearest and quickest followers, who with it make a majority and one more. The rest get small entries in
   batches, at most 20 ms later. To Raft that is a slow link. When commits fall behind, everyone is sent everything.
 - **[Carriers and relays](#carriers-and-relays)** take over most of a leader's traffic in a large grid.
-- **Charges** (`host/charges.go`, [why](charges.md)). Tenants (`internal/statemachine/host/shares.go`), and then their services, share the group's time by fuel, and the
+- **Charges** (`host/charges.go`, [why](charges.md)). Tenants (`internal/statemachine/host/scheduler/scheduler.go`), and then their services, share the group's time by fuel, and the
   host's own work has prices too. If a handler takes longer than its fuel would suggest, the leader logs the extra time. Long handlers run one at a time, with short entries between.
   To find them early, a group that has lately had one first runs each handler with a small fuel limit (`internal/statemachine/host/trials.go`).
 - **Admission** (`host/memory.go`, `host/backlog.go`, [why](overload.md)).
@@ -123,7 +123,7 @@ Neither job decides anything: to a stream or to Raft, the path is one more link 
 
 A machine builds a module once (`internal/sandbox/compiled.go`), compacts its machine code (`internal/sandbox/native/compact.go`), and keeps that and its initialised memory in a file (`internal/sandbox/cache.go`). Replicas
 map that code (`internal/sandbox/native/code.go`), and their instances share the memory until they write to it. The registry keeps each group's modules
-within a budget (`internal/statemachine/registry/budget.go`), and the log decides (`internal/statemachine/host/residence.go`) which are loaded, so no entry depends on what a machine has cached.
+within a budget (`internal/statemachine/registry/budget.go`), and the log decides (`internal/statemachine/host/modules/residence.go`) which are loaded, so no entry depends on what a machine has cached.
 Replicas load modules in the background (`internal/replica/modules.go`), and the leader logs which of them a majority has, or has lost ([why](many-modules.md)).
 
 ## One move
@@ -144,11 +144,11 @@ A majority is enough, but the leader first waits for the others (`internal/repli
    (`store/increment.go`). Pages are read past the block cache (`internal/storage/store/merge.go`), and each replica of the destination fills a cache (`internal/storage/store/warm.go`) for the service as they come. Any
    replica of the source can serve any page, so a copy resumes after a crash at either end. Several pages (`internal/replica/transfer/window.go`) are in flight at once, from two senders (`internal/replica/transfer/stripe.go`).
    Each SSTable is read back (`internal/storage/store/readback.go`) as it lands, so the copy's digest is known when the last round ends ([why](verify-first.md)).
-2. **The mirror.** When little is left to copy, the source starts to record every write (`internal/statemachine/host/mirror.go`) with its value. The destination's replicas pull a last round, which brings their
+2. **The mirror.** When little is left to copy, the source starts to record every write (`internal/statemachine/host/departure/mirror.go`) with its value. The destination's replicas pull a last round, which brings their
    copies up to that entry. That needs no checkpoint: the source's replicas set aside (`internal/replica/offers.go`) the service's unwritten records ([why](short-mirrors.md)). The recorded writes then follow as `Changes`, in the stream between the two groups, and so through the destination's log.
 3. **Verification.** Each replica adds those writes to its copy's digest (`internal/replica/transfer/verifier.go`), or reads a small copy back whole, and compares the result with the source's digest.
    If so many copies differ that no majority is left, the destination has the move aborted at once.
-4. **The freeze.** The source stops running the service, and sends its last batch of writes. Copies of the calls that the source then holds (`internal/statemachine/host/held.go`) follow it, up to 128 KiB,
+4. **The freeze.** The source stops running the service, and sends its last batch of writes. Copies of the calls that the source then holds (`internal/statemachine/host/departure/held.go`) follow it, up to 128 KiB,
    so that they run in the entry that brings the commit ([why](held-calls.md)). Then the source's leader checks that the registry still answers (`internal/replica/seals.go`), and sends the digest
    of the frozen state: the *seal*. If the copy matches it, the destination tells the registry.
 5. **The commit.** The registry changes the service's row. The entry in which the destination hears of that is the *takeover*.
@@ -158,7 +158,7 @@ the state or the number of callers.
 Until the seal has gone out the move can't be committed, so a source that can't reach the registry ends the freeze by itself. After the seal it waits for the registry's decision, however long that takes.
 
 A service of 32 MiB or less is mirrored from the start, and needs one round. One of 48 KiB or less needs none: all of it travels as `Changes`.
-A staged (`internal/statemachine/host/staged.go`) move stays in the first step, and takes a round each second (`internal/replica/transfer/staged.go`), until an order finishes it ([what that costs](staged-moves.md)).
+A staged (`internal/statemachine/host/arrival/staged.go`) move stays in the first step, and takes a round each second (`internal/replica/transfer/staged.go`), until an order finishes it ([what that costs](staged-moves.md)).
 [pacing.md](../docs/pacing.md) says which moves go first, and how fast.
 
 ### Its messages
@@ -210,7 +210,7 @@ To follow a move in the code, read these functions in order:
 
 ### If a copy is lost
 
-A replica whose copy is late, damaged or wrong fetches it again (`internal/statemachine/host/copy.go`), and serves as usual meanwhile. It waits only at the takeover. These rules make sure that it can:
+A replica whose copy is late, damaged or wrong fetches it again (`internal/statemachine/host/arrival/copy.go`), and serves as usual meanwhile. It waits only at the takeover. These rules make sure that it can:
 
 - The source keeps the service's final state until the takeover is *stable*: a majority of the destination has applied it, and has then read its copy once more (`internal/replica/scrubs.go`).
 - From the seal until then, the destination's replicas that have that state keep it too (`internal/replica/keep.go`), for peers that can't reach the source.

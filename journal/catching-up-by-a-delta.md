@@ -75,7 +75,7 @@ and all 1.2 GiB came whole, in 10 s. The sender now looks again when its checkpo
 
 ## When a follower asks
 
-Being 2 s behind is not enough for a follower that is slower: it would be 1 s behind on average, and so would a lost leader's calls. But a catch-up empties the cache, so
+Being 2 s behind is not enough for a follower that is slower: it would be 1 s behind on average, and so would a lost leader's calls. But a catch-up [emptied the cache](a-warm-catch-up.md), so
 an ordinary hitch must not cause one. So the first needs 2 s. For 35 s after that, a follower that isn't gaining asks at 250 ms, or at twice what the last such catch-up took.
 
 A wrong guess: at first every later catch-up needed twice the lag that the last had taken. After a long absence that was over 2 s, and a follower with no time to spare stayed that far behind for good.
@@ -133,6 +133,8 @@ A busy sender has about a third of a core to spare, and with three of seven away
 | The outline's keys are first sought in the history's step before the delta, and not all over the state | 0.27 s, with the merge | 0.13 s |
 | One seek for each space, where there were three | 0.18 s | not profiled |
 
+In a hot group each page also passed the deletions at its service's start again, which was most of a sender's time ([S3061](bugs/S3061-each-page-passed-the-same-deletions.md)).
+
 To skip the lookups for services' own keys would need a second attempt for every service that keeps a queue.
 
 ## Runs with faults
@@ -175,7 +177,6 @@ Builds shortly before `a518d950` gave `lost-zone` 507, 661 and 582 ms, and `sick
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
 - `replica/readahead.go` stays, since it throws no half-fetched copy away. `transfer/catchup.go` stays for a state that is damaged or gone. `replica/catchup.go` stays for the replays that are left: on a low disk, and beside a backup or an export.
 - After more than 35 s away, each service that has changed is sent whole if the state is under 256 MiB or a service has left meanwhile. After ten minutes it always is.
-- A slower follower loses its cache at each catch-up. The second round shows how to keep the clean part of it.
 - A service that arrived meanwhile is sent whole, even to a follower that had a staged copy of it.
 - A patch can lack deletions if its sender has itself been given the service by a delta, and the receiver by a move's copy. A key that has gone since that copy is then in neither history. The total shows it, and the service is sent again whole.
   Rollout seed 800027 at `a518d950` had that: all 622 keys were sent, and six others stayed. To list a copy's keys in the outline would cost both ends a reading of the whole service, and to send it whole would cost

@@ -77,4 +77,20 @@ Each run offered 50,000 calls a second for 6 s, with a skew of 0.9, to 2 groups 
 
 The rounds differ as much as the callees do, so this is only a hint. With questions a gateway took 25 and 28% more than for plain services, and without them no more. The leaders took 10 to 23% more either way.
 So the questions may be the gateways' whole excess, and are not the whole gap. Nothing was changed: an era belongs to a partition, which a client can't work out, and a much larger cache costs it memory for each instance.
-The highest rate has still not been measured on a quiet machine.
+
+The router now answers a question at once if it knows the era, with no flow, timer or place in a queue. The gain was not timed by itself.
+
+### The highest rate
+
+On a quiet machine of 32 cores, 4 groups of 7 were offered 300,000 clients' calls a second for 5 s, with a skew of 0.9 and one write of 200 B each. Three runs. No call was refused, and the generator fell behind by seconds in all.
+
+| | answered a second | µs a call: followers | gateways | leaders | generator |
+|---|---|---|---|---|---|
+| 2,500 services | 182,000, 202,000, 202,000 | 63 | 23.5 | 15 | 16.5 |
+| a million instances, made by their first calls | 82,000, 85,000, 88,000 | 138 | 59 | 37 | 39 |
+
+**That is 45, 42 and 44%, against a target of 85.** The generator used 3.3 cores in both, and sends on two goroutines, so it may have set both rates. A grid that has room spends it on more entries, which explains some of the other columns.
+But the gap is not only the generator's. One replica that shared four full cores with it had 38,500 against 83,600, at 22 µs against 11.6, and its gateway took 42 against 18.6.
+
+At 25,000 a second, handling a message took replicas about 1.4 times as long. Most of that is waiting for memory: an instance's head and its value are each a look-up that misses the processor's caches, and neither is fetched ahead or queued, as a plain service's are.
+The client and the router each keep a flow for every call, and the checker a record for every instance. So 85% needs all of these: heads fetched ahead, queued writes, and an era that serves a whole class.

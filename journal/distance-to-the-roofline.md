@@ -50,6 +50,7 @@ So 50 µs on one such machine needs fewer replicas to execute, or half the instr
 | | by itself | |
 |---|---|---|
 | Building with a profile (`deploy/meridian.pgo`) | 9% of the host in its benchmark, twice; 1 to 4% of a call, above | Kept for real machines, but not as the default: a first build takes about 6 minutes of CPU time more, which is 3 minutes of a newcomer's first command on 2 cores |
+| Renewing that profile, after our own compiler and the host's new packages. It is from 2 groups of 3 on four cores, with a tenth of the calls from clients | 13,479 instructions in `BenchmarkCalmCall`, against 13,934 with the old one and 14,261 with none. On busy cores a whole call showed no difference: 79 to 83 µs, 75 to 81, and 80 to 81 | Kept |
 | Huge pages for Go's whole heap, collapsed each second | 128 and 127 µs, against 133 and 129 under a profiler; 151 in a starved run | Not kept: within the noise, and it may stall the process |
 | Reading varints without a loop | 1.6% of the host's instructions | Not kept |
 | Followers timing only steps with much fuel | not measured | Undone: a test showed a hold-up with little fuel, which a new leader must know of |

@@ -88,3 +88,47 @@ The power was cut 13 times: six times for one replica, four times for a whole gr
 
 All 1,047,978 answers were right, and every value was read back. 7,129 moves were done, and one was aborted cleanly. 77,022 calls were refused, while or just after a whole group was down.
 An outage of about 1.5 s cost waits of 5 to 6.5 s. A group's first leader was still replaying, and gave way 1.4 s after its election.
+
+## The same victims
+
+The last run with faults did worse than a518d950, with other victims, and was not repeated after [S2910](bugs/S2910-an-outage-was-taken-for-strain.md).
+Is 409739d9 worse than a518d950 when both lose the same replicas, on the same machines? And what do the senders and receivers of the 3.7 GiB spend their time on?
+One machine has neither packets nor unequal hosts, and both set those figures. The same 67 machines answer it, with the builds in turn.
+
+Six runs of 70 s on one set of machines, in the order of the table. The round trip was 2 ms. Three replicas each of groups 0, 1 and 5 and of the registry were killed at 24 s, for 25 s. Groups 0 and 1 are the hot ones, and 5 takes the hottest service.
+The seed chooses the victims. Every answer was right. The generators were late by 4 to 14 ms at p99. Groups 0, 2 and 6 were under the profiler in the first run, and 0, 1 and 5 in the fifth.
+
+| build | seed | cores denied: mean; worst | refused | longest wait: while they were away; from their return on | 499 moves; 3.7 GiB |
+|---|---|---|---|---|---|
+| 409739d9 | 8 | 0.04; 0.60 | 1.4% | 6.6 s; 1.8 s | 57 s; 99 s |
+| a518d950 | 8 | 0.03; 0.26 | none | 0.9 s; 0.5 s | 60 s; 95 s |
+| 409739d9 | 9 | 0.04; 0.43 | 2.6% | 0.6 s; 21 s | 65 s; 98 s |
+| a518d950 | 9 | 0.06; 0.48 | 27% | 68 s; 45 s | 81 s, and two aborted; 110 s |
+| 409739d9 with [a warm catch-up](a-warm-catch-up.md) | 9 | 0.05; 0.30 | 0.5% | 7.7 s; 0.4 s | 65 s; 99 s |
+| the same | 8 | 0.05; 0.75 | 1.1% | 2.1 s; 0.4 s | 29 s; 90 s |
+
+**So neither build is always the worse.** The later one lost with one seed and won by far with the other. The same victims don't make the same run: who leads, and which host is denied time, change by the minute.
+
+| the bad runs | why |
+|---|---|
+| 6.6 s | The hot group lost its leader, and was then led by a replica whose cache was cold ([S3000](bugs/S3000-a-replica-stayed-cold-after-a-delta.md)). Its followers kept up, so it was not strained, and the first call was refused 7 s after the kills. |
+| 21 s | The hot group needed a follower that was denied 0.5 to 1 core, while the other three each sent a delta. Those who returned then replayed with cold caches, and so did a leader that had been deposed. |
+| 68 s | That same follower was behind when it came to be needed ([S2751](bugs/S2751-a-needed-follower-is-behind.md)), and the old build neither spared it nor refused in time. |
+| 7.7 s | The hot group elected its slowest machine, which gave way only after 4 s. The backlog was in mailboxes, where most calls waited under 2 s and a few for all of that time. |
+| 2.1 s | Group 1 needed a follower that was denied 0.9 cores. The refusals lasted 2 s. |
+
+**The large move is bound by its receivers' writes.** It went at 20 to 50 MiB/s under the traffic, and at 80 with none, when writing took two thirds of their time. A sender spent under 0.05 cores on it, by three profiles.
+Three quarters of a receiver's time for the copy were in the kernel's `write`. On an idle machine of that cluster, 256 MiB cost this much CPU time, in one run of each:
+
+| | ms for each MiB |
+|---|---|
+| into fresh pages of the page cache | 3.4 to 4.3 |
+| into pages that are dropped once they are written back, and so used again | 0.4 to 0.5 |
+| past the cache | 0.06 to 0.2 |
+
+That agrees with [the earlier finding](past-the-page-cache.md): these machines give free memory back to their hosts, and pay for each page again. Dropping the pages was not built, since direct writes only moved that cost to the later rounds and the calls.
+In the first run a majority had its copies about 11 s before the move ended: the destination's leader was the slowest, and gave way only then.
+
+**A wrong guess** was that the senders set the pace, since they ask for a rest after nearly every page: the rests are too short to matter.
+
+The cluster was held for 26 minutes, which is 64 core-hours.

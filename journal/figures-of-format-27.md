@@ -175,6 +175,16 @@ It was its machine's first run, so the single runs of 11.6 and 18.1 s may have m
 
 An earlier run with the [shorter gaps](the-wait-on-small-machines.md) had medians of 83 to 214 ms after the kill. That did not come again in these three.
 
-## Not measured
+### Further series
 
-`peak-return` by itself and its time to be level again, `peak-leader`, `peak-freeze`, and the families `upheaval` and `wander`.
+These are from a summary of the runs. Their seeds and the host's waits were not kept. The first four ran in turn with a518d950, and "this build" is between b3763650 and f1f8b04d.
+
+| figure | a518d950 | this build | target |
+|---|---|---|---|
+| `busy-order` on the disk, a second series: longest wait, ms | 133, 519, 64 | 100, 79, 84 | 25 above the control's 30: **missed** |
+| `hot-group`: stall, ms | 427, 276, 225 | 208, 206, 194 | 400: met |
+| `cool-unrefused`: longest wait, ms | 333, 359, 357 | 329, 284, 246 | 500: met |
+| `throughput` at 250,000 calls/s: CPU for a call, µs | 92, 92, 91 | 93, 92, 92 | 50: **missed** |
+
+409739d9 then ran alone. `surge` cooled in 1 s three times, with none refused, and longest waits of 542, 193 and 178 ms.
+Five seeds of `wander` refused no call, and their longest wait was 821 ms. In one run of `busy-order --control`, the stalls' p99 was 125 ms above the control's.

@@ -15,7 +15,7 @@ Only the last was built. The model of moves (`internal/testing/model/held_test.g
 | Stamp copies with the next epoch, and park them \* | An abort doesn't raise the epoch. A copy that comes after the abort stays parked, and runs when the next attempt commits. |
 | Forward the originals as well, and drop duplicates \* | A callee has no general test for duplicates: it may have forgotten its caller. The model only shows the call running twice. |
 | Copy only what is held at the seal | It needs no end marker. But the longest wait is that of the call which comes just after the seal. |
-| **Copy until the source hears the decision, and name the move** | Chosen ([`host/held.go`](../internal/statemachine/host/held.go)). |
+| **Copy until the source hears the decision, and name the move** | Chosen ([`host/held.go`](../internal/statemachine/host/departure/held.go)). |
 
 The model also rejects a destination that drops the copies which come after the commit, and one that passes on copies after an abort. It finds nothing in the chosen design:
 5,155,540 states with two calls and two moves, in which the first destination may die for good.

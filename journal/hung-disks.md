@@ -10,7 +10,7 @@
 | Call a follower unready when it is far behind | An idle group has nothing to be behind on, and that is when operators do maintenance. |
 | Time the writes that are made anyway (Pebble's `WithDiskHealthChecks`) | Blind in an idle group too. It also misses the log, which is written past that layer. |
 | Have the leader log empty entries | Tests the log's disk alone, and wakes all replicas' state machines. |
-| **Write a block to each folder's disk every 2 s** | Chosen ([`replica/diskprobe.go`](../internal/replica/diskprobe.go)). One write of 4 KiB and one `fdatasync` a second, in all. |
+| **Write a block to each folder's disk every 2 s** | Chosen ([`replica/diskprobe.go`](../internal/replica/datadir/probe.go)). One write of 4 KiB and one `fdatasync` a second, in all. |
 
 The file is overwritten in place, so it needs no space, and it has no name, so nothing that lists a folder meets it. The age of the log's own flush counts too.
 So does a store that has applied nothing for 5 s while its group went on, since one file can hang while the probe passes.

@@ -13,7 +13,7 @@ Single runs, with 3 replicas in each group, on 8 cores of a busy machine:
 | the log decides (not kept) | 52 | 5,503, and **a call was rejected** | 650 | 8.1 |
 | **and a replica drops a module that was unloaded while it compiled** (`b0d4566`); two runs | 58; 42 | 85; 74 | 488; 485 | 2.5; 2.4 |
 
-**The design** is in [`host/residence.go`](../internal/statemachine/host/residence.go). Only the log can make a service wait while others go on. So the
+**The design** is in [`host/residence.go`](../internal/statemachine/host/modules/residence.go). Only the log can make a service wait while others go on. So the
 group keeps a list of loaded modules, within a budget that it estimates from the size of their code: twelve Go modules of 2.4 MiB. A service
 whose module is not on it sits out its turns, and the replicas load that in the background, by the steps that they already had for a new module.
 While all modules fit, a turn pays one comparison for this.

@@ -124,5 +124,5 @@ It found two ways around the fuel, and both are mended:
 | A damaged module panics, or only one compiler accepts it. | 10,149 small modules with changed bytes, of which 1,607 loaded. That test was not kept. | Both gave the same errors, outcomes and fuel. |
 | Compiling is quadratic somewhere. | Seven shapes, such as 12,000 nested loops, 100,000 functions and tables of 500,000 branches. | Six took 0.3 to 5 s on a busy machine. One was refused at 1 GiB. |
 
-**What remains.** Calls with 64 arguments and results made 47 MB of machine code from a module of 57 KB. Only the check's 1 GiB and the rewriter's budget bound that.
+**What remains.** Calls with 64 arguments and results made 47 MB of machine code from a module of 57 KB. A deploy now [refuses that](bugs/H3080-a-small-module-made-much-machine-code.md).
 The verifier proves confinement and no more. It would pass a division that ends the process, or a read of a stale slot, so those rest on the tests. Nothing was run on arm64.

@@ -81,6 +81,23 @@ The p99 misses its target of 100 ms. The group's CPU is 5 to 50% above that for 
 **What stands in the way is not known.** The gateway spends 27 µs on a write here, and 10 on four cores. At 10 µs, its 24 turns would pass an event on in 4 ms. It uses only 5.5 cores, so something is serial.
 That may be the one lock of the turns, the hub's lane, which each listener visits for each event, or the one process that has all the listeners. No profile was taken, and it was not run there without the turns.
 
+## A few writers
+
+What was serial was the waking of a thread for each listener, under the turns' lock. Now a few goroutines write to all connections, and a listener's own only opens, beats and ends.
+Two series on the quiet machine, each of three alternating runs, with 10,000 listeners:
+
+| | an event's p50; p99, ms | cores: the gateway | the group; with one listener | a call's p99, ms |
+|---|---|---|---|---|
+| each listener writes in its turn | 27, 25, 27; 58, 47, 52 | 5.4, 5.1, 5.4 | 0.31, 0.29, 0.30; 0.24, 0.24, 0.25 | 10, 7.6, 9.4 |
+| a few goroutines write, and one is started whenever a turn is free | 30, 33, 25; 71, 85, 51 | 4.4, 4.5, 4.1 | 0.28, 0.29, 0.28; 0.27, 0.28, 0.24 | 9.5, 8.4, 8.6 |
+| the same, in the second series | 49, 34, 51; 95, 92, 100 | 4.6, 4.5, 4.6 | 0.32, 0.30, 0.33; 0.25, 0.25, 0.30 | 10, 9.9, 9.0 |
+| **another is started only for each 16 that wait** | 22, 22, 22; 46, 46, 42 | 3.7, 3.8, 3.8 | 0.28, 0.27, 0.29; 0.26, 0.27, 0.28 | 16, 16, 11 |
+
+**A wrong guess** was that the goroutines alone would do. They emptied the line as fast as the hub filled it, so the hub still woke a thread for nearly every listener.
+The first row shows that the earlier miss was partly that day's machine. The price of the last is in the last column: all 24 writers now run at once, and a call beside them waits longer.
+
+The group answers 1.000 reads for each event, with one listener or with 10,000. So it does the same work, and its CPU time is 2 to 7% higher on a machine that is then much busier. On four cores it was 0.30 against 0.34, in one run.
+
 ## Checks
 
 A call that doesn't publish takes 14,204 instructions in `BenchmarkCalmCall`, by `valgrind`, and took 14,217 before.

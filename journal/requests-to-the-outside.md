@@ -47,7 +47,7 @@ So a request that is `AtMostOnce` gets a connection of its own, which also spare
 ## Figures
 
 `BenchmarkRequests`, on four cores of a busy machine, which the client, the server, the gateway and three groups of three all shared. A request's wait is that of a call which replies with the response, so two calls' wait is its least.
-Every answer was right, and the server saw no request twice. It has not been run on a quiet machine, or with groups of seven.
+Every answer was right, and the server saw no request twice.
 
 | | a call: p50, p99 | a request: p50, p99 |
 |---|---|---|
@@ -57,6 +57,11 @@ Every answer was right, and the server saw no request twice. It has not been run
 
 At 10,000 a second a request took 2.2 times a call's wait, and the target was 2. The rest is the exchange with the server, on cores that were nearly full: 240 µs of CPU in the grid for each request, 97 of them in the gateway.
 An ordinary call costs the host what it did, as far as a busy machine can tell: 4.0 to 5.0 µs in `BenchmarkCalmCall`, and 4.3 to 5.2 before.
+
+**On a quiet machine of 32 cores, with groups of 7,** 10,000 a second had a median of 6.6 to 8.0 ms, which was 2.04 to 2.06 times a call's in nine runs. The p99 was 10.3 to 12.5 ms, or 1.8 to 1.9 times a call's.
+So the median misses by about 0.2 ms. A request is two entries and an exchange with its server, so it can hardly be under two calls.
+
+The guess was that responses wait out the router's pause between frames. Ending that with a batch's last response gave 2.08, 2.04 and 2.03 against 2.06, 2.05 and 2.06, and was taken out (`experiment/end-the-pause-for-responses`).
 
 **A killed leader.** In one run the longest request took 712 ms, and the longest call 93. A response that had gone to the old leader waited for the gateway's next word, so the gateway now repeats it as soon as it hears of a new one.
 In three runs after that, the longest took 151 ms, 2.3 s and 3.2 s. Those two are as long as an offer takes that the old leader had not sent: it waits for two reviews. That is what stands in the way.

@@ -52,7 +52,7 @@ These also bound a move:
 | **Postponed compactions** | whether nearly all of the store is leaving | compactions wait, for up to 24 checkpoints | [`store/space.go`](../internal/storage/store/space.go) |
 | **Turns**, on one or two cores | whether an entry is being applied | copies and checkpoints work in idle time, or else get a ninth of a core. A compaction may take a third, and so may sending a copy that relieves an overloaded group or has a mirror ([why](background-turns.md)) | [`process/turns.go`](../internal/platform/process/turns.go) |
 | **Background threads** | nothing | copies, checkpoints and compactions never interrupt a thread that runs calls | [`process/background_linux.go`](../internal/platform/process/background_linux.go) |
-| **Starting mirrors** | the records that an entry has saved for new mirrors | after 8,192 records, further mirrors start in later entries | [`host/departure.go`](../internal/statemachine/host/departure.go) |
+| **Starting mirrors** | the records that an entry has saved for new mirrors | after 8,192 records, further mirrors start in later entries | [`host/departure.go`](../internal/statemachine/host/departure/departure.go) |
 | **The mirror's rate** | what the service has just written, and its *backlog*: the recorded writes that are not yet sent | a move sends 1.5 times what its service writes. The group also sends its backlogs, at a rate that would empty them in 2 s, but from 6 to 48 KiB/ms | the same |
 | **The mirror's window** | the bytes that the destination has not acknowledged | sending pauses at 2 MiB for each 12 ms of round trip, and at 16 MiB at most | the same |
 | **The writer's credit** | how far the service's writes are ahead of what is sent | beyond 32 MiB the service is slowed, and the group then sends backlogs at the full 48 KiB/ms | the same |

@@ -19,7 +19,7 @@ A service of up to 48 KiB already came through the log. But its destination trea
 |---|---|
 | Batches: up to 256 services with one Begin, shared tables, one check and one commit | Not built. It is a second protocol beside the first, in which a member can leave until the seal, and damage to a shared table costs many copies. Messages were only 0.1 ms of a move, and those of one entry share a slice and a version already. |
 | Copies in the log, with no file and no check | A prototype, and unsafe: a replica that restarted had no copy, and nothing had been compared. |
-| **What comes through the log is state** | Chosen ([`host/inlog.go`](../internal/statemachine/host/inlog.go)). |
+| **What comes through the log is state** | Chosen ([`host/inlog.go`](../internal/statemachine/host/departure/inlog.go)). |
 
 Every replica has such a service from its log, so Raft's own argument holds for its takeover. The entry that brings a batch adds up what the space then really holds, and compares that with
 the source's digest, on all replicas alike. The pairs go into the shared tables of the next checkpoint, with a total like any service's. So the rules for holders don't apply to it, and the code for copies that the

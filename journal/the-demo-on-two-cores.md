@@ -56,3 +56,8 @@ The second row gives the handlers 3% more work, and the machine about 0.15 of a 
 More work (3,600 calls/s) passed the old verdict in one of three runs, and filled the cores again. Bursts of 4, and twice as many calls of 150 µs, did not shorten the waits at the end.
 
 **The old verdict is back,** beside the new one: see [strict-checks](strict-checks.md).
+
+## At format 27
+
+On two cores of an otherwise quiet machine, with up to five other demos on other cores, **it was smooth in one run of seven** at c16c412e, and in none of six at 4810e2f4. Every answer was right.
+The p99 of the last 5 s was 81 ms to 1 s, and 66 ms to 1.3 s at 4810e2f4. In the two runs whose bars were read, the moves left the second group 96 to 97% busy. Nothing was changed.

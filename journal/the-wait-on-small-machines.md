@@ -37,7 +37,7 @@ Such a leader stayed for 10 to 25 s, beside followers that lost nothing. [A rule
 It is one more cause in the one rule of `handover`. Replayed on the records of the first two runs, it halves the worst leader's stolen part: from 31 to 14%, and from 17 to 6%, at the median turn. It would have made 12 and 6 hand-overs in 130 s.
 
 **Its gain in waits is not measured.** In the third run it was on and off for 30 s in turn, but those hosts were quiet, and the medians were the same: 39 to 43 ms. It made three hand-overs under the traffic.
-The longest waits of their seconds were 115, 105 and 146 ms, and those of the seconds before them 103, 118 and 119. So they are cheap. No run has had 47 peers, which must all find the new leader.
+The longest waits of their seconds were 115, 105 and 146 ms, and those of the seconds before them 103, 118 and 119. So they are cheap. With 47 peers, which must all find the new leader, [they were not](where-the-time-goes.md#the-start-traced).
 
 At first a follower that had just started offered a host with no stolen time, and was given the lead. A model that tested rollouts, and had written none of the code, saw that. Now it must have measured for 2 s.
 

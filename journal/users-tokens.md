@@ -54,6 +54,11 @@ The whole grid and its load shared four cores of a busy machine, so CPU was the 
 **The wrong guess** was that a cache would make users nearly free. Finding the token costs only 2 µs more. By the gateway's profile, 7 µs go to the collector, which marks the cache.
 The rest is spread thin. The replicas pay too, probably because each user has a session of its own to write, where one token reuses a few hundred.
 
+**On a quiet machine of 32 cores** the target is met. In six runs one token had 80,500 to 86,900 calls a second, and a token each 84, 81, 84, 88, 82 and 84% of that.
+
+**Fewer allocations for each user gained too little** (`experiment/fewer-pointers-for-users`). It packed a token's texts into one string, held the limiters by value, and took the pointers out of the pool of sessions.
+In one pair of profiles on busy cores, marking was 13.0% of the gateway's time against 13.7. The collector still follows each pointer. Only a cache of plain bytes would end that.
+
 ## What stands in the way
 
 - **Sessions.** A service remembers each for 10 minutes. With 400,000 users calling one plain service, new ones were refused as `busy` from about the 134,000th. A class spreads them over partitions and groups.

@@ -23,7 +23,7 @@ So a move's own messages cost each end about 0.05 ms. What cost more was paid fo
 
 ## The design
 
-- **The freeze** ([`host/freeze.go`](../internal/statemachine/host/freeze.go), [`replica/freezes.go`](../internal/replica/freezes.go)). The leader asks the registry while the services that are ready still run. The entry that logs the answer freezes and seals all of them, and runs no handler and starts no mirror.
+- **The freeze** ([`host/freeze.go`](../internal/statemachine/host/departure/freeze.go), [`replica/freezes.go`](../internal/replica/freezes.go)). The leader asks the registry while the services that are ready still run. The entry that logs the answer freezes and seals all of them, and runs no handler and starts no mirror.
   Answers are 25 ms apart. The moments at which a registry's fall [strands a service](bugs/P11-a-frozen-service-and-a-silent-registry.md) are the same as before, and an earlier fall now freezes nothing, so the source's thaw after 6 s is gone.
   The last batch claims only the entry before its own, or a late replica that dropped it would fetch up to an index that never comes. That stopped the first attempt.
 - **The beginnings.** The registry starts the moves of a large order at the same interval. Queued moves stand in lines ([`lines.go`](../internal/statemachine/registry/moves/lines.go)), and a review looks at those under way, at the first of each line, and for timeouts at the next 512.

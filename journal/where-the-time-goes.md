@@ -132,3 +132,123 @@ The queue is gone: every move had begun after 1.6 s. **But the copies still wait
 - **Half of a machine's used time is the kernel's,** before any move. That includes the tunnel, so a real network would show less.
 
 The cluster was held for 17 minutes, which is 230 core-hours.
+
+## The question at the end
+
+Since then copies use idle cores and are passed on, a group spares a follower that it needs, and a catch-up keeps its cache. [Eight groups](eight-groups.md) have not met the targets, and can't show what 47 peers, or 18 weakened groups at once, do to a call that fans out.
+What are the whole grid's waits, its order's times, its stall above a control's, and its waits and refusals with faults? Two runs and one control answer that. A few spare machines let the generators and gateways have those that are denied least.
+
+## The order, at c1a273ac
+
+One run of 120 s with the order at 20 s, and then its control, on 343 machines of 2 cores, 12 of 8 for generators and 10 of 4 for gateways. The round trip was 3 ms. Every answer was right.
+Five more machines were borrowed, and all spun for 24 s. Only two of the 27 larger ones were denied any time then, and both were left out. The generators were late by 0.7 ms at p99, and 16 ms at most. The report has no such figure for the control.
+
+| cores denied: mean; ninth decile; worst | with the order | the control | with faults |
+|---|---|---|---|
+| replicas, of 2 | 0.06; 0.12; 0.92 | 0.07; 0.17; 0.95 | 0.07; 0.14; 1.02 |
+| gateways, of 4: mean; worst | 0.14; 0.41 | 0.27; 0.97 | 0.19; 0.43 |
+| generators, of 8: mean; worst | 0.13; 0.56 | 0.69; 2.4 | 0.44; 1.4 |
+
+| | aff6f49d, on other machines | c1a273ac | its control | the target |
+|---|---|---|---|---|
+| p50; p99 of the whole run | | 106 ms; **2.2 s** | 124 ms; 11.7 s | a p99 of 100 ms |
+| those of the median second: from 5 to 20 s | 106; 220 ms | 96; 954 ms | 121; 557 ms | |
+| from 20 to 40 s | 120; 524 ms | 119 ms; 1.4 s | 124; 842 ms | |
+| from 60 to 120 s | | 101; 184 ms | 124 ms; 1.3 s | |
+| refused | 0.6% | **1.7%** | 6.6% | none |
+| 498 moves; the hottest service | 36 s; 46 s | 13 s; 40 s | | 10 s |
+| the move of 3.7 GiB | 124 s | **145 s** | | 40 s |
+| the stalls: median; p99 | 0.85 s; 2.0 s at most | **3.0 s; 3.8 s** | 1.4 s; 4.2 s | 50 ms above the control's |
+| the longest freeze | 0.2 s | 1.2 s | | |
+| CPU for a call, over all nodes | 167 µs | 191 µs | 203 µs | |
+
+**Every target is missed, or not shown.** The stalls' p99 is 398 ms below the control's, but that says nothing about 50 ms. The hot group was at its limit on these machines, in both runs, and the median stall was twice the control's.
+The small moves are much quicker than before. The waits, the refusals and the large move are worse. Whether that is the build or the machines is not known, since no older build ran on these. They were denied less time, and yet a call took more of it.
+
+| s after the order | half of the groups | 90% | the last | half of the moves | 90% |
+|---|---|---|---|---|---|
+| their moves have left the queue | 2.8 | 3.8 | 3.8 | 1.5 | 2.7 |
+| are copied | 7.7 | 12.6 | 138.0 | 3.7 | 7.4 |
+| have ended | 7.9 | 13.2 | 144.9 | 4.0 | 7.5 |
+
+| cores, of 2: before the order → until 90% of the groups had finished | the replica | its machine's kernel | denied | idle | sent; written, MiB/s |
+|---|---|---|---|---|---|
+| leaders | 0.84 → 0.85 | 0.73 → 0.73 | 0.05 → 0.07 | 0.54 → 0.50 | 20 → 22; 17 → 17 |
+| followers | 0.81 → 0.81 | 0.60 → 0.61 | 0.07 → 0.07 | 0.69 → 0.67 | 5 → 7; 17 → 16 |
+| the hot group's followers | 1.12 → 1.14 | 0.61 → 0.72 | 0.10 → 0.13 | 0.31 → 0.22 | 8 → 12; 32 → 27 |
+| those that take the 3.7 GiB | 0.74 → 0.83 | 0.54 → 0.72 | 0.09 → 0.12 | 0.77 → 0.54 | 4 → 19; 14 → 24 |
+
+| where the time went | |
+|---|---|
+| the first 15 s: 2.8 of the 3.1 million refusals, and the longest wait, 10.5 s | The whole load began at once, 4 s after the loading. There were 11 hand-overs and 5 elections, and six replicas rolled back: see [the trace](#the-start-traced). The control's start and the next run's cost 1.4 and 0.7 million refusals, and were over in 4 s. |
+| the order's first 10 s: 0.3 million refusals, and waits of 4.5 s | The hot group's machines had 0.2 to 0.4 idle cores, and the longest wait was in its mailboxes. Of the 313 stalls that were measured, 212 could not be explained from the nodes' records. |
+| the hottest service, 40 s | It began after 1.6 s, and its copy took 36 s. It was not traced further. |
+| 3.7 GiB, 145 s | Its receivers wrote 10 to 25 MiB/s under the traffic, at a share of 24 to 52%, and 65 to 80 afterwards. See [what their writes cost](eight-groups.md#the-same-victims). |
+| a usual call at the end, 99 ms | 25 ms on streams, 13 in applying entries, 9 waiting for a CPU, 9 for the next entry, 7 for acknowledgements and 5 for flushes. |
+
+**The order does its job.** Without it the hot group had calls refused in most seconds, and at 101 s its leader was swamped, so that calls waited for 29 s. With it no call was refused from 9 s after the order on.
+
+## The start, traced
+
+This is from the nodes' logs and the run's report. Times are seconds after the load began, to within about 0.3. Of the 14 leaders that logged giving way, two did so before the load, and one had already been deposed.
+
+| group | its changes of leader, with the leader's delay and the follower's, in ms |
+|---|---|
+| 36 | 0.4: applying, 81 and 7. 2.9: CPU time, 953 and 31 |
+| 23; 15 | 0.4: applying, 74 and 3; 0.5: applying, 103 and 19 |
+| 45 | 1.2: network, 28 and 2 |
+| 19 | 2.2: **stolen time,** 36 and 0. 3.4 and 4.4: elections. 13.0: **stolen time,** 58 and 2 |
+| 30 | 4.3: it could not reach group 19. 5.5: network, 76 and 2. 6.2: an election |
+| 3 | 5.1: network, 29 and 2. 6.2: an election. 6.6: CPU time, 48 and 2. 7.5: an election |
+
+**What the records show.**
+
+- Each election deposed a leader that had been in office for 0.5 to 1.2 s, and that learnt of it 0.24 to 0.41 s late. Those five rolled back, and so did one follower.
+- In all three groups the elections ended when the replica that had led at the start was elected again.
+- The wait of 10.5 s began just after group 19's first hand-over. Of it, 4.7 s were on the way from the new leader to another group, 3.8 in group 19's leaders not running, and only 0.6 in elections.
+- The refusals that name a group at the start name 36, 15, 23 and 45, the first four to hand over: 0.77 million. But a generator keeps only its first 20 reasons, so the run's other 2.3 million have none. Of the start's 2.8 million, 1.85 came after the fifth second.
+- A machine that takes the lead is denied more time. At the median of 15 such changes it lost 0.01 cores before, 0.25 in the worse of its first two seconds, and 0.04 after four. The control and the run with faults had 0.22 and 0.26.
+  In the load's first second, leaders lost 0.16 cores and followers 0.06, and from its third they lost no more than followers.
+- A hand-over is dear without a sudden load too. Long after the order, three groups changed leaders for stolen time, each to save 33 to 42 ms. The grid's longest wait in a second went from 300 to 793 ms, from 247 to 1,815, and from 352 to 522. None of those had a call refused.
+
+| rule | its part |
+|---|---|
+| the election after 90 ms | None, by the code: a leader has at least 300 ms in its first 8 s, and no older one was deposed. |
+| a denial of CPU time | It began nothing. Only leaders that were new gave way for CPU time. |
+| applying, the network, another group's silence | They began the trouble in six of the seven groups. All three are in 4810e2f4. |
+| stolen time | **It began group 19's,** and so the longest wait. That host was crowded indeed: it lost 0.36 to 0.73 cores in several seconds, some as a follower. The rule also made three of the six hand-overs at the start of the run with faults, and one in hot group 1, 4 s after the order. It is the only cause that aff6f49d lacked. |
+
+**What is inferred.** A replica that has not led under this load is swamped when it first does. These machines delay the first packets to a peer, and charge for fresh memory, but no profile says that either is the cause.
+Group 30's trouble came from group 19's, and group 3's may have. The rule for stolen time probably costs more than it gains at this size, though no run was made without it.
+Hand-overs may not explain the first million refusals: the control had 1.4 million in 4 s. Its logs were not kept, and its report would miss a change of leader in the first second, but shows none in the next nine.
+
+**A wrong guess** was that a follower seems far quicker at applying while the window of a second is still filling. In the simulation, with entries of 4 to 30 ms and a leader up to 3.5 times as slow, none of 60 sudden starts had a hand-over in its first second.
+
+Nothing was changed, since no other threshold could be measured on the grid: [S3190](bugs/S3190-a-hand-over-costs-more-than-it-saves.md) is open.
+
+## With faults, at c1a273ac
+
+The same machines, for 90 s. 4 s after the order, three replicas each of groups 0 to 17 and of the registry were killed, for 25 s. Those include both hot groups, and both ends of the two large moves. Every answer was right. The generators were late by 1.8 ms at p99.
+
+| | 2e4c6c6a | b4b881b5 | c1a273ac | the target |
+|---|---|---|---|---|
+| refused | 8.9% | 11.6% | 7.7%, of which 1.3 before the order | none |
+| p99; longest wait | 10.9 s; 30.0 s | 21.4 s; 37.0 s | 2.4 s; 12.0 s | 2 s |
+| moves | all 500 done | 498 done, 2 aborted | all 500: 466 in 10 s, 498 in 55 s, and the last in 117 s | |
+| a delta, at the median | | 5.3 s | 5.0 s, for 70 MiB | |
+
+Each column had other machines and victims. At least three quarters of the refusals were for the hot group, whose hottest service left only after 77 s. While the replicas were away the longest wait was 3.5 s.
+The two worst waits, 7.9 and 12 s, came after their return, and were in that group too. Its four survivors were nearly full, and three of them each sent a delta of about 110 MiB, in 11 to 36 s. Its leaders gave way twice meanwhile.
+
+The 54 replicas of groups were level 7 s after their start at the median, and 22 s at the ninth decile. One of the large move's source fetched all 4 GB, and needed 105 s.
+
+## What stands in the way now
+
+1. **The hot group has no slack on two such cores,** so an order or a fault tips it into refusals. Its hottest service is what would relieve it, and leaves last but one.
+2. **Hand-overs under a sudden load** cost more than the slow leaders that they replace, at this size: [S3190](bugs/S3190-a-hand-over-costs-more-than-it-saves.md).
+3. **A large copy pays for fresh memory** at each receiver.
+4. **A usual call takes 100 ms,** so a p99 of 100 ms is out of reach on these machines, whatever the moves do.
+
+**Wrong guesses.** That the spin would find the crowded hosts: generators and gateways that lost nothing in it were later denied up to 2.4 cores. And that quiet hosts would give good waits.
+
+The cluster was held for 19 minutes, which is 267 core-hours.

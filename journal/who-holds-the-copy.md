@@ -33,7 +33,7 @@ before, and no checkpoint is forced. [`consensus/stable.go`](../internal/replica
 
 ## What follows for a copy
 
-A replica that lacks a copy no longer has a lesser kind of state. It is only late, and [`host/copy.go`](../internal/statemachine/host/copy.go) has it fetch
+A replica that lacks a copy no longer has a lesser kind of state. It is only late, and [`host/copy.go`](../internal/statemachine/host/arrival/copy.go) has it fetch
 the copy again. To join a move that has gone on without it, it needs the source's writes since the index of its copy. There were three ways:
 
 | | why not |

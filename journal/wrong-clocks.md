@@ -29,7 +29,7 @@ has moved a millisecond against steady time, so most entries are no larger.
 Steady time stands still while a group is down. At first a leader took the highest steady time of any replica, so that a restart
 would lose none. But a replica that had stayed up through an outage then put the time forward by the whole outage, after the group had
 run new calls, and their outcomes expired at once (2 seeds in 37,546). A leader now sets its clock only before its first stamp, and
-only from replicas that follow the term of the last stamp in its log ([`replica/clock.go`](../internal/replica/clock.go)). Counting only
+only from replicas that follow the term of the last stamp in its log ([`replica/clock.go`](../internal/replica/clocks/steady.go)). Counting only
 from that last stamp was tried first. It lost a pause that fell between an entry's stamp and its application, and
 `TestADeadlineKeepsItsLengthAcrossAMove` failed.
 
@@ -83,7 +83,7 @@ entry once it has four readings, and three wrong clocks can be most of those: in
 days ahead within the first few changes of leader.
 
 **The choice.** A leader has three estimates: its replicas' median, the gateways' median, and the time in the log carried on by steady time.
-If the first is within 10 s of the last it takes the first, and otherwise the middle one ([`replica/wall.go`](../internal/replica/wall.go)).
+If the first is within 10 s of the last it takes the first, and otherwise the middle one ([`replica/wall.go`](../internal/replica/clocks/wall.go)).
 
 | | replicas | gateways | steady time | the group |
 |---|---|---|---|---|

@@ -15,6 +15,8 @@ import (
 	"meridian/internal/replica/formats"
 	"meridian/internal/statemachine/convert"
 	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/storage/store"
 )
 
@@ -62,7 +64,7 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 			}
 		}
 		if g.Group != grid.Registry {
-			code.groups = append(code.groups, chunks[host.ModuleSpace])
+			code.groups = append(code.groups, chunks[keyspace.Modules])
 		}
 		for _, s := range x.Spaces {
 			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code, false, nil}); {
@@ -185,8 +187,8 @@ func (r *codeReader) find(ctx context.Context, hash []byte) ([]byte, error) {
 	}
 	for _, chunks := range r.groups {
 		var code []byte
-		if err := r.reader.eachPair(ctx, chunks, host.ModuleSpace, func(key, part []byte) error {
-			if host.IsPartOfModule(key, hash) {
+		if err := r.reader.eachPair(ctx, chunks, keyspace.Modules, func(key, part []byte) error {
+			if modules.IsPart(key, hash) {
 				code = append(code, part...)
 			}
 			return nil

@@ -21,7 +21,7 @@ func advise(err error, format string, args ...any) error {
 const (
 	checkToken   = `Check --token and MERIDIAN_TOKEN: the token may have expired or been revoked. "meridian token create" makes a new one.`
 	checkRole    = `Use a token with a stronger role: "meridian token --help" lists the roles.`
-	checkAddress = `"meridian services" lists the services, and "meridian deploy" makes one.`
+	checkAddress = `"meridian services" lists the services, and "meridian deploy" makes one. Name a class's instance as CLASS@KEY.`
 	checkStatus  = `"meridian status" says what the grid is waiting for. --timeout sets how long a command waits.`
 )
 

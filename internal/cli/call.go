@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -133,6 +134,8 @@ func callAdvice(noun string, e *client.Error) string {
 		return checkAddress
 	case e.Code == "unauthenticated":
 		return checkToken
+	case e.Kind == client.ErrRejected && (strings.HasPrefix(e.Detail, "unknown method") || strings.HasPrefix(e.Detail, "unknown query")):
+		return "The " + noun + ` had no effect. Check the name: "meridian call" runs a service's Calls, and "meridian query" its Queries.`
 	case e.Retryable:
 		return "The " + noun + " had no effect, and may be made again. " + checkStatus
 	}

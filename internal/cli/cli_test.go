@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
+	"meridian/client"
 )
 
 // The commands are tested against real grids in package e2e. These tests need none.
@@ -82,6 +83,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 		"move visits --to 1 --plan p":          "in one way",
 		"move --from 0":                        "go together",
 		"cancel":                               "--order",
+		"rebalance --hot 30%":                  "such as 0.5",
 		"pace 1 --rate fast":                   "64MiB",
 		"status --endpoint http://127.0.0.1:1": "--token",
 		"status --endpoint http://127.0.0.1:1 --token t":   "no gateway answers",
@@ -92,6 +94,19 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 		code := run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)
 		if code != 1 || stdout.Len() > 0 || !strings.Contains(stderr.String(), want) {
 			t.Errorf("meridian %s: exit %d without %q:\n%s%s", line, code, want, &stdout, &stderr)
+		}
+	}
+}
+
+func TestACallToTheWrongNameSaysWhatElseToTry(t *testing.T) {
+	for e, want := range map[*client.Error]string{
+		{Code: "unknown_address"}:                                  "CLASS@KEY",
+		{Kind: client.ErrRejected, Detail: "unknown method count"}: "meridian query",
+		{Kind: client.ErrRejected, Detail: "unknown query vote"}:   "meridian call",
+		{Kind: client.ErrRejected, Detail: "sold out"}:             "Correct it",
+	} {
+		if got := callAdvice("call", e); !strings.Contains(got, want) {
+			t.Errorf("%s%s: no %q in %q", e.Code, e.Detail, want, got)
 		}
 	}
 }

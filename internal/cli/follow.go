@@ -116,6 +116,7 @@ type totals struct {
 	bytes, copied int64 // of those not aborted
 	moved         int64 // by their receipts
 	freeze        time.Duration
+	freezeUnknown bool // a source has yet to report one
 	first, last   time.Time
 }
 
@@ -136,6 +137,7 @@ func tally(moves []*apiv1.Move) totals {
 		}
 		t.moved += m.Receipt.GetBytes()
 		t.freeze = max(t.freeze, m.Receipt.GetFreeze().AsDuration())
+		t.freezeUnknown = t.freezeUnknown || m.Receipt != nil && m.Receipt.Freeze == nil
 		for _, step := range m.Timeline {
 			at := step.At.AsTime()
 			if ordered := m.OrderedAt.AsTime(); at.Before(ordered) { // it was staged by an earlier order

@@ -335,7 +335,9 @@ func writeOutcome(w io.Writer, answer *apiv1.OrderResponse) {
 		return
 	}
 	fmt.Fprintf(w, "Order %d: %s in %s", order, t.phasesText(), durationText(t.last.Sub(t.first)))
-	if t.phases[apiv1.Phase_PHASE_DONE] > 0 {
+	if t.freezeUnknown {
+		fmt.Fprintf(w, "; %s moved; a source has yet to report its freeze", sizeText(t.moved))
+	} else if t.phases[apiv1.Phase_PHASE_DONE] > 0 {
 		fmt.Fprintf(w, "; %s moved; the longest freeze was %s", sizeText(t.moved), durationText(t.freeze))
 	}
 	fmt.Fprintln(w, ".")

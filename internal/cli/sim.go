@@ -131,6 +131,8 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a grid is small, and makes much garbage
+	// Ended grids stay live for a collection or two, so by that percentage alone the heap would grow with every cycle.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), 2<<30+int64(sweep.Workers)<<29)))
 	summary := sweep.Run(cmd.Context())
 	if err := printSweep(cmd, summary, coverage, time.Since(began)); err != nil {
 		return err

@@ -82,11 +82,23 @@ func (d decimal) Set(s string) error {
 	return d.Value.Set(n.String())
 }
 
-// readDecimals makes a decimal of every whole number among the flags of a command, and of those under it.
+// A fraction is a flag's number that need not be whole.
+type fraction struct{ pflag.Value }
+
+func (f fraction) Set(s string) error {
+	if f.Value.Set(s) != nil {
+		return errors.New("give a plain number, such as 0.5")
+	}
+	return nil
+}
+
+// readDecimals makes a decimal or a fraction of every number among the flags of a command, and of those under it.
 func readDecimals(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		if strings.TrimRight(strings.TrimPrefix(f.Value.Type(), "u"), "0123456789") == "int" {
 			f.Value = decimal{f.Value}
+		} else if f.Value.Type() == "float64" {
+			f.Value = fraction{f.Value}
 		}
 	})
 	for _, sub := range cmd.Commands() {

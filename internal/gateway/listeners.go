@@ -56,10 +56,11 @@ type listener struct {
 	end     context.CancelCauseFunc
 	beat    chan struct{} // has room for one
 
+	mu      sync.Mutex    // is held during a write
 	writes  atomic.Uint64 // that have begun
 	writing atomic.Int64  // the bytes of one that has yet to end
 
-	// Under the lock.
+	// Under the lock of listeners.
 	place *list.Element // nil once it has lost that
 	seen  uint64        // its writes at the last sweep
 	still time.Duration // for how long those have not changed
@@ -177,7 +178,17 @@ func (ls *listeners) sweep(stopping error, stalled func()) {
 	}
 }
 
-// write reports whether the subscription can go on.
+// send writes unless the subscription has ended, and reports whether that goes on. Any goroutine may call it.
+func (l *listener) send(parts ...[]byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() == nil && !l.write(parts...) {
+		l.end(nil)
+	}
+	return l.ctx.Err() == nil
+}
+
+// write needs the listener's lock. It reports whether the connection has taken all.
 func (l *listener) write(parts ...[]byte) bool {
 	l.writes.Add(1)
 	defer l.writing.Store(0)
@@ -192,21 +203,19 @@ func (l *listener) write(parts ...[]byte) bool {
 	return l.control.Flush() == nil
 }
 
-// await returns the next delivery, or a failure if the subscription has ended. It sends heartbeats meanwhile.
-func (l *listener) await(deliveries <-chan fanout.Delivery) fanout.Delivery {
+// await returns why the subscription has ended. It sends heartbeats meanwhile.
+func (l *listener) await(failed <-chan fanout.Delivery) *router.Outcome {
 	for {
 		select {
-		case d := <-deliveries:
+		case d := <-failed:
 			if l.ctx.Err() == nil {
-				return d
+				return d.Failure
 			}
 		case <-l.beat:
-			if l.write([]byte(events.Heartbeat)) {
-				continue
-			}
+			l.send([]byte(events.Heartbeat))
 		case <-l.ctx.Done():
+			return l.whyEnded()
 		}
-		return fanout.Delivery{Failure: l.whyEnded()}
 	}
 }
 

@@ -106,14 +106,27 @@ func (g *Gateway) refuseSubscription(w http.ResponseWriter, r *http.Request, e e
 func (g *Gateway) serveSubscription(w http.ResponseWriter, r *http.Request, l *listener, s fanout.Subscription, timeout time.Duration) {
 	l.control.SetReadDeadline(time.Time{})
 	l.control.SetWriteDeadline(time.Time{}) // see listeners.sweep
-	turns := g.writers.add(l)
-	defer g.writers.endTurn(turns)
-	member := g.cfg.Fanout.Join(s, func(d fanout.Delivery) { g.writers.deliver(turns, d) })
+	// This goroutine writes the first delivery, the heartbeats and the end. The gateway's writers send all else.
+	own, turns, opened := make(chan fanout.Delivery, 1), &writer{listener: l}, false
+	member := g.cfg.Fanout.Join(s, func(d fanout.Delivery) {
+		if opened && d.Failure == nil {
+			g.writers.deliver(turns, d)
+			return
+		}
+		opened = true
+		own <- d
+	})
 	defer member.Leave()
+	turns.send = func(d fanout.Delivery) {
+		if l.send(d.Text...) {
+			g.metrics.events.Add(float64(d.Events))
+			member.Next()
+		}
+	}
 
 	var d fanout.Delivery
 	select {
-	case d = <-turns.deliveries:
+	case d = <-own:
 	case <-time.After(timeout):
 		d.Failure = &router.Outcome{Code: outcome.Unavailable}
 	case <-l.ctx.Done():
@@ -135,16 +148,15 @@ func (g *Gateway) serveSubscription(w http.ResponseWriter, r *http.Request, l *l
 		d.Text = [][]byte{[]byte(events.Heartbeat)}
 	}
 	d.Text = append([][]byte{[]byte(opening)}, d.Text...)
+	turns.send(d)
+	failure := l.await(own)
 
-	for d.Failure == nil && l.write(d.Text...) {
-		g.metrics.events.Add(float64(d.Events))
-		g.writers.endTurn(turns)
-		member.Next()
-		d = l.await(turns.deliveries)
-	}
+	l.end(nil) // so no writer begins, and the lock waits for one that has
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	// A client that is told nothing connects again, which is right if the reason can pass.
-	if d.Failure != nil && d.Failure.Code != outcome.Unavailable {
-		e := failedSubscription(d.Failure, s)
+	if failure.Code != outcome.Unavailable {
+		e := failedSubscription(failure, s)
 		problem, _ := json.Marshal(e.problem())
 		l.write(events.AppendEnd(nil, problem))
 	}

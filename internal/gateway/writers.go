@@ -13,14 +13,18 @@ const (
 	turnTime = 2 * time.Millisecond
 	// slowTime is for how long one whose write has outlasted its turn takes none.
 	slowTime = 10 * time.Second
+	// waitersPerWorker must wait before another goroutine is started. Waking a thread takes the hub as long as a write.
+	waitersPerWorker = 16
 )
 
-// writers lets only a few listeners write at a time, and their accounts take turns. One event would otherwise wake thousands of
-// goroutines at once, and every call through the gateway, and every other tenant's event, would wait behind them all.
+// writers passes events to listeners on a few goroutines, and the listeners' accounts take turns. If each listener wrote for itself, one
+// event would wake thousands of goroutines, and every call through the gateway, and every other tenant's event, would wait behind them all.
 // A listener whose client is slow mostly waits and uses no core, so it writes out of turn. journal/pushes.md has the figures.
 type writers struct {
 	mu        sync.Mutex
-	free      int                     // turns. It is 0 while any listener waits
+	cores     int
+	workers   int                     // goroutines in work, at most one for each of those cores
+	waiting   int                     // in all lines
 	lines     fifo.Queue[*writerLine] // in the order of their turns
 	byAccount map[*account]*writerLine
 }
@@ -33,81 +37,80 @@ type writerLine struct {
 // A writer is a listener's part in that.
 type writer struct {
 	*listener
-	deliveries chan fanout.Delivery // has room for one
+	send func(fanout.Delivery) // writes one, and asks for the next
 
 	// Under the lock.
 	due       fanout.Delivery // while it waits
-	hasTurn   bool
-	overdue   *time.Timer
 	slowUntil time.Time
 }
 
 // newWriters leaves a quarter of the cores, and at least one if there are two, to all else.
 func newWriters(cores int) *writers {
-	return &writers{free: max(1, cores*3/4), byAccount: map[*account]*writerLine{}}
+	return &writers{cores: max(1, cores*3/4), byAccount: map[*account]*writerLine{}}
 }
 
-func (ws *writers) add(l *listener) *writer {
-	w := &writer{listener: l, deliveries: make(chan fanout.Delivery, 1)}
-	w.overdue = time.AfterFunc(time.Hour, func() { ws.endTurn(w) })
-	w.overdue.Stop()
-	return w
-}
-
-// deliver passes on a delivery in the writer's turn. The writer must have taken the one before.
+// deliver sends a delivery in the writer's turn, and doesn't wait for that. The one before must have been sent.
 func (ws *writers) deliver(w *writer, d fanout.Delivery) {
 	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	switch w.due = d; {
-	case !w.slowUntil.IsZero() && time.Now().Before(w.slowUntil):
-		w.wake()
-	case ws.free > 0:
-		ws.free--
-		w.beginTurn()
-	default:
-		line := ws.byAccount[w.bearer.account]
-		if line == nil {
-			line = &writerLine{account: w.bearer.account}
-			ws.byAccount[line.account] = line
-			ws.lines.Push(line)
-		}
-		line.waiting.Push(w)
-	}
-}
-
-func (w *writer) wake() {
-	w.deliveries <- w.due
-	w.due = fanout.Delivery{}
-}
-
-func (w *writer) beginTurn() {
-	w.hasTurn = true
-	w.overdue.Reset(turnTime)
-	w.wake()
-}
-
-// endTurn follows a write, or else comes at the end of turnTime.
-func (ws *writers) endTurn(w *writer) {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	if !w.hasTurn {
+	if !w.slowUntil.IsZero() && time.Now().Before(w.slowUntil) {
+		ws.mu.Unlock()
+		go w.send(d)
 		return
 	}
-	if w.hasTurn = false; !w.overdue.Stop() && w.writing.Load() > 0 {
-		w.slowUntil = time.Now().Add(slowTime)
+	line := ws.byAccount[w.bearer.account]
+	if line == nil {
+		line = &writerLine{account: w.bearer.account}
+		ws.byAccount[line.account] = line
+		ws.lines.Push(line)
 	}
-	for ws.lines.Len() > 0 {
-		line := ws.lines.Pop()
-		next := line.waiting.Pop()
-		if line.waiting.Len() > 0 {
-			ws.lines.Push(line)
-		} else {
-			delete(ws.byAccount, line.account)
+	w.due = d
+	line.waiting.Push(w)
+	ws.waiting++
+	start := ws.workers < ws.cores && ws.waiting > ws.workers*waitersPerWorker
+	if start {
+		ws.workers++
+	}
+	ws.mu.Unlock()
+	if start {
+		go ws.work()
+	}
+}
+
+// work gives turns until nobody waits. If one outlasts turnTime, the timer's goroutine takes over, and this one ends with that write.
+func (ws *writers) work() {
+	var current *writer // under the lock
+	overdue := time.AfterFunc(time.Hour, func() {
+		ws.mu.Lock()
+		if current.writing.Load() > 0 { // or else it was this goroutine that had to wait
+			current.slowUntil = time.Now().Add(slowTime)
 		}
-		if next.ctx.Err() == nil {
-			next.beginTurn()
+		ws.mu.Unlock()
+		ws.work()
+	})
+	for overdue.Stop() {
+		ws.mu.Lock()
+		if ws.waiting == 0 {
+			ws.workers--
+			ws.mu.Unlock()
 			return
 		}
+		current = ws.next()
+		d := current.due
+		current.due = fanout.Delivery{}
+		ws.mu.Unlock()
+		overdue.Reset(turnTime)
+		current.send(d)
 	}
-	ws.free++
+}
+
+// next takes the writer whose turn it is. It needs the lock, and one that waits.
+func (ws *writers) next() *writer {
+	line := ws.lines.Pop()
+	w := line.waiting.Pop()
+	if ws.waiting--; line.waiting.Len() > 0 {
+		ws.lines.Push(line)
+	} else {
+		delete(ws.byAccount, line.account)
+	}
+	return w
 }

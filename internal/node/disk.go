@@ -16,6 +16,7 @@ import (
 
 	"meridian/internal/identity/topology"
 	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/diskspace"
 )
@@ -62,7 +63,7 @@ func mountsOf(data string) diskspace.Mounts {
 		}
 		return ""
 	}
-	return diskspace.Mounts{Log: ifApart(replica.LogFolder), State: ifApart(replica.StateFolder)}
+	return diskspace.Mounts{Log: ifApart(datadir.Log), State: ifApart(datadir.State)}
 }
 
 func exists(path string) bool {
@@ -77,7 +78,7 @@ const lostAndFound = "lost+found"
 func isEmpty(dir string) bool {
 	entries, err := os.ReadDir(dir)
 	return err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
-		if slices.Contains(replica.Folders, e.Name()) {
+		if slices.Contains(datadir.Folders, e.Name()) {
 			return !isEmpty(filepath.Join(dir, e.Name()))
 		}
 		return e.Name() != lostAndFound && !isMark(e.Name())

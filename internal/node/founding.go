@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/identity/topology"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/durable"
 )
 
@@ -57,7 +57,7 @@ func finishFounding(folder topology.Folder, config *topology.Config, marks marks
 	if err != nil {
 		return err
 	}
-	for _, name := range replica.Folders {
+	for _, name := range datadir.Folders {
 		if err := emptyFolder(filepath.Join(marks.data, name)); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/wal"
 )
 
@@ -25,7 +25,7 @@ func restoredFolder(t *testing.T, index uint64) (_ topology.Folder, _ *topology.
 	}
 	folder := plan.Folder(grid.NodeID{})
 	config, err := folder.Config()
-	restored = filepath.Join(folder.Path(topology.RestoredFolder), replica.StateFolder)
+	restored = filepath.Join(folder.Path(topology.RestoredFolder), datadir.State)
 	err = errors.Join(err, os.MkdirAll(restored, 0o700), os.WriteFile(filepath.Join(restored, "7.sst"), []byte("pairs"), 0o600))
 	if err = errors.Join(err, topology.WriteSealed(folder.Path(topology.FounderFile), index)); err != nil {
 		t.Fatal(err)
@@ -60,13 +60,13 @@ func TestAFoundingThatWasInterruptedIsFinished(t *testing.T) {
 			if Found(folder, config) == nil {
 				t.Fatal("the founding was not interrupted")
 			}
-			must(errors.Join(os.Remove(obstacle), copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(data, replica.StateFolder), false))) // had it got that far
+			must(errors.Join(os.Remove(obstacle), copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(data, datadir.State), false))) // had it got that far
 
 			must(goOn(folder, config))
 			log, err := wal.Open(vfs.Default, filepath.Join(data, "log"), wal.Options{})
 			must(err)
 			defer log.Close()
-			if log.Last() != index || log.Damaged() || exists(permit) || !exists(filepath.Join(data, replica.StateFolder, "7.sst")) {
+			if log.Last() != index || log.Damaged() || exists(permit) || !exists(filepath.Join(data, datadir.State, "7.sst")) {
 				t.Errorf("its log ends at %d, and it has its permit: %v", log.Last(), exists(permit))
 			}
 			if Found(folder, config) == nil {
@@ -87,7 +87,7 @@ func TestAReplicaIsFoundedOnEmptyMounts(t *testing.T) {
 	data := folder.Path(config.Data)
 	must(os.MkdirAll(data, 0o700))
 	log, state := t.TempDir(), t.TempDir()
-	for name, disk := range map[string]string{replica.LogFolder: log, replica.StateFolder: state} {
+	for name, disk := range map[string]string{datadir.Log: log, datadir.State: state} {
 		must(errors.Join(os.Mkdir(filepath.Join(disk, "lost+found"), 0o700), os.Symlink(disk, filepath.Join(data, name))))
 	}
 	if spendPermit(folder, data) == nil {

@@ -37,7 +37,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	if err != nil {
 		return err
 	}
-	config.Check = engine.CheckApart
+	config.Check = func(code []byte) error { return engine.CheckApart(code, grid.ModuleMemory(len(code))) }
 	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Hear(provision.Listed(listed)...) }
 	config.Generation = func(id grid.NodeID) uint32 {
 		known, _ := n.directory.Find(id)

@@ -12,7 +12,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/disk"
 )
 
@@ -84,7 +84,7 @@ func findHome(folder topology.Folder, config *topology.Config) (topology.Folder,
 	}
 	entries, _ := os.ReadDir(volume)
 	hasHome := slices.ContainsFunc(entries, func(e os.DirEntry) bool { return strings.Contains(e.Name(), homeInfix) })
-	hasData := slices.ContainsFunc(entries, func(e os.DirEntry) bool { return isMark(e.Name()) || slices.Contains(replica.Folders, e.Name()) })
+	hasData := slices.ContainsFunc(entries, func(e os.DirEntry) bool { return isMark(e.Name()) || slices.Contains(datadir.Folders, e.Name()) })
 	if !hasHome && (hasData || !isReadOnly(folder)) {
 		return folder, nil
 	}

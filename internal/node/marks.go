@@ -14,7 +14,7 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
 	"meridian/internal/protocol/versions"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/replica/formats"
 )
 
@@ -70,7 +70,7 @@ func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
 // folders returns the data folder, and then those of the replica's in it that exist.
 func (m marks) folders() []string {
 	all := []string{m.data}
-	for _, name := range replica.Folders {
+	for _, name := range datadir.Folders {
 		if path := filepath.Join(m.data, name); !isEmpty(path) && exists(path) {
 			all = append(all, path)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/replica/formats"
 )
 
@@ -103,7 +103,7 @@ func TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain(t *testing.T) {
 	}
 	defer func() { k.data.Close() }()
 	writeTable := func() error {
-		dir := filepath.Join(data, replica.Folders[len(replica.Folders)-1])
+		dir := filepath.Join(data, datadir.Folders[len(datadir.Folders)-1])
 		return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "000007.sst"), []byte("table"), 0o600))
 	}
 

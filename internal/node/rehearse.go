@@ -17,6 +17,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/replica/formats"
 	"meridian/internal/sandbox"
 	"meridian/internal/storage/diskspace"
@@ -61,7 +62,7 @@ func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehears
 }
 
 func rehearseOnCopy(cfg replica.Config, r program.Rehearsal) error {
-	state := filepath.Join(cfg.Dir, replica.StateFolder)
+	state := filepath.Join(cfg.Dir, datadir.State)
 	if !exists(state) {
 		return nil
 	}

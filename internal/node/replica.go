@@ -17,6 +17,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/storage/disk"
@@ -191,7 +192,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	}
 	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
 	config.Home, config.Generation, config.Mounts = string(k.folder), uint64(k.self.Generation), mountsOf(config.Dir)
-	config.Route = disk.Route(config.Dir, replica.LogFolder)
+	config.Route = disk.Route(config.Dir, datadir.Log)
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
 	config.Stopped = func(err error) {
 		select {

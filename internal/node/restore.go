@@ -19,6 +19,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -80,7 +81,7 @@ func restoreGroup(ctx context.Context, plan *provision.Plan, from place.Place, m
 
 // cloneState gives one folder the state that is in another, all or nothing.
 func cloneState(from, to string) error {
-	state := filepath.Join(to, replica.StateFolder)
+	state := filepath.Join(to, datadir.State)
 	partial := state + ".partial"
 	if err := copyRestored(from, partial, true); err != nil {
 		return errors.Join(err, os.RemoveAll(partial))
@@ -90,7 +91,7 @@ func cloneState(from, to string) error {
 
 // copyRestored puts the files of the state that is in one folder straight into another. Tables never change, so they may be shared.
 func copyRestored(from, to string, share bool) error {
-	from = filepath.Join(from, replica.StateFolder)
+	from = filepath.Join(from, datadir.State)
 	files, err := os.ReadDir(from)
 	if err == nil {
 		err = os.MkdirAll(to, 0o700)
@@ -121,7 +122,7 @@ func format(folder topology.Folder, config *topology.Config) error {
 		return err
 	}
 	// Data inside the folder has yet to be copied to its host. Anywhere else a replica needs files that no peer's damage can reach.
-	if err := copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(cfg.Dir, replica.StateFolder), filepath.IsLocal(config.Data)); err != nil {
+	if err := copyRestored(folder.Path(topology.RestoredFolder), filepath.Join(cfg.Dir, datadir.State), filepath.IsLocal(config.Data)); err != nil {
 		return fmt.Errorf("copying the restored state, which belongs in the node's folder: %w", err)
 	}
 	return replica.FormatAt(cfg, index)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/store"
 	"meridian/internal/storage/wal"
 )
@@ -49,7 +49,7 @@ func (m marks) noteClaim() {
 func (m marks) wiped() bool {
 	note := m.claimNote()
 	return note != "" && exists(m.home.Path(note)) && !slices.ContainsFunc(m.folders()[1:], func(dir string) bool {
-		if filepath.Base(dir) == replica.LogFolder {
+		if filepath.Base(dir) == datadir.Log {
 			return !wal.Remnant(vfs.Default, dir)
 		}
 		return !store.Remnant(vfs.Default, dir)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/testing/sim/simworld"
 )
 
@@ -73,7 +74,7 @@ func (p *patient) heals() bool {
 }
 
 func (p *patient) file(t *testing.T, dir, ending string) string {
-	names, _ := p.cfg.FS.List(p.cfg.path(dir))
+	names, _ := p.cfg.FS.List(p.cfg.dir().Path(dir))
 	for _, name := range names {
 		if strings.HasSuffix(name, ending) {
 			return p.cfg.FS.PathJoin(p.cfg.Dir, dir, name)
@@ -87,7 +88,7 @@ func (p *patient) file(t *testing.T, dir, ending string) string {
 type mounts struct{ vfs.FS }
 
 func mountOf(path string) string {
-	for _, mount := range []string{"replica/" + logDir, "replica/" + stateDir} {
+	for _, mount := range []string{"replica/" + datadir.Log, "replica/" + datadir.State} {
 		if path == mount || strings.HasPrefix(path, mount+"/") {
 			return mount
 		}
@@ -107,10 +108,13 @@ func (m mounts) Rename(from, to string) error {
 // S830.
 func TestAReplicaHealsThoughItsFoldersAreMounts(t *testing.T) {
 	for name, spoil := range map[string]func(*testing.T, *patient, *badSectors) error{
-		"a lost table":        func(t *testing.T, p *patient, d *badSectors) error { return d.Remove(p.file(t, stateDir, ".sst")) },
-		"an unreadable table": func(_ *testing.T, p *patient, d *badSectors) error { d.spoil(p.cfg.path(stateDir), ".sst"); return nil },
+		"a lost table": func(t *testing.T, p *patient, d *badSectors) error { return d.Remove(p.file(t, datadir.State, ".sst")) },
+		"an unreadable table": func(_ *testing.T, p *patient, d *badSectors) error {
+			d.spoil(p.cfg.dir().Path(datadir.State), ".sst")
+			return nil
+		},
 		"an unreadable segment": func(_ *testing.T, p *patient, d *badSectors) error {
-			d.spoil(p.cfg.path(logDir), ".segment")
+			d.spoil(p.cfg.dir().Path(datadir.Log), ".segment")
 			return nil
 		},
 	} {
@@ -124,7 +128,7 @@ func TestAReplicaHealsThoughItsFoldersAreMounts(t *testing.T) {
 				t.Fatal("it doesn't heal")
 			}
 			for _, place := range []string{"state/state.damaged", "state/unreadable", "log/unreadable", "unreadable"} {
-				if _, err := disk.Stat(p.cfg.path(place)); err == nil {
+				if _, err := disk.Stat(p.cfg.dir().Path(place)); err == nil {
 					t.Errorf("%s is left", place)
 				}
 			}
@@ -160,7 +164,7 @@ func (d *badInode) Rename(from, to string) error {
 
 // S829.
 func TestAReplicaHealsFromAFileThatItCannotOpen(t *testing.T) {
-	for dir, ending := range map[string]string{logDir: "label", stateDir: ".sst"} {
+	for dir, ending := range map[string]string{datadir.Log: "label", datadir.State: ".sst"} {
 		t.Run(dir, func(t *testing.T) {
 			disk := newBadInode(syscall.EBADMSG)
 			p := newPatient(t, disk)
@@ -188,7 +192,7 @@ func TestAReplicaGivesUpNoFileForAnErrorThatIsNotTheFiles(t *testing.T) {
 		t.Run(failure.Error(), func(t *testing.T) {
 			disk := newBadInode(failure)
 			p := newPatient(t, disk)
-			table := p.file(t, stateDir, ".sst")
+			table := p.file(t, datadir.State, ".sst")
 			disk.path.Store(&table)
 			expectKept(t, p, table, func() { disk.path.Store(new("none")) })
 		})
@@ -201,7 +205,7 @@ func TestAReplicaGivesUpNoFileForAnErrorThatIsNotTheFiles(t *testing.T) {
 			}
 			return nil
 		})))
-		table := p.file(t, stateDir, ".sst")
+		table := p.file(t, datadir.State, ".sst")
 		away.Store(true)
 		expectKept(t, p, table, func() { away.Store(false) })
 	})
@@ -211,12 +215,12 @@ func TestAReplicaGivesUpNoFileForAnErrorThatIsNotTheFiles(t *testing.T) {
 func TestADamagedStateIsKeptBesideAnEarlierOne(t *testing.T) {
 	disk := vfs.NewMem()
 	p := newPatient(t, disk)
-	if err := errors.Join(disk.MkdirAll(p.cfg.path(damagedDir), 0o700), disk.Rename(p.file(t, stateDir, ".sst"), p.cfg.path("state/token"))); err != nil {
+	if err := errors.Join(disk.MkdirAll(p.cfg.dir().Path(datadir.Damaged), 0o700), disk.Rename(p.file(t, datadir.State, ".sst"), p.cfg.dir().Path("state/token"))); err != nil {
 		t.Fatal(err)
 	}
 	_, end := p.open()
 	end()
-	if _, err := disk.Stat(p.cfg.path(damagedDir + ".later/token")); err != nil {
+	if _, err := disk.Stat(p.cfg.dir().Path(datadir.Damaged + ".later/token")); err != nil {
 		t.Error(err)
 	}
 }

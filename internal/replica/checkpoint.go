@@ -237,7 +237,7 @@ func (a *applier) cut() {
 	a.schedule()
 	hash, identical := m.StateHash(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {
-		hash, identical = hash^a.host.LateCopies(), a.host.IdenticalSpaces()
+		hash, identical = hash^a.host.Arrivals().LateCopies(), a.host.IdenticalSpaces()
 	}
 	saved := func() {
 		a.r.cfg.Event("checkpoint")
@@ -330,6 +330,6 @@ func (a *applier) share(hash uint64, identical []store.SpaceID) {
 // provideMemory has memory made ready if the cache is growing. It may be called from any lane that uses the store.
 func (r *Replica) provideMemory() {
 	if r.store.WantsMemory() {
-		r.task.Do(r.store.Provide)
+		r.memory.Do(r.store.Provide)
 	}
 }

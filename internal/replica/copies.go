@@ -11,7 +11,7 @@ import (
 	"meridian/internal/statemachine/machine"
 )
 
-// This file joins the copies of arriving services (host/copy.go) to the lanes that fetch and verify them.
+// This file joins the copies of arriving services (host/arrival/copy.go) to the lanes that fetch and verify them.
 
 // onCopies takes the puller's report, on its lane.
 func (r *Replica) onCopies(copies []transfer.Status) {
@@ -34,7 +34,7 @@ func (a *applier) onCopies(copies []transfer.Status) {
 	}
 	for _, c := range copies {
 		if c.Done {
-			a.host.Fetched(c.Move)
+			a.host.Arrivals().Fetched(c.Move)
 		}
 	}
 	a.copyChanged()
@@ -57,7 +57,7 @@ func (a *applier) verifyCopies() {
 		return
 	}
 	var claims []host.Claim
-	for _, claim := range h.TakeClaims() {
+	for _, claim := range h.Arrivals().TakeClaims() {
 		if claim.Remembered {
 			a.reread(h, claim, 0)
 		} else {
@@ -79,7 +79,7 @@ func (a *applier) verifyCopies() {
 					wrong = append(wrong, v.Claim)
 					continue
 				}
-				h.Verified(v.Move, v.Matches)
+				h.Arrivals().Verified(v.Move, v.Matches)
 				a.reread(h, v.Claim, a.r.cfg.Limits.Transfer.RereadInterval.Get())
 			}
 			if len(wrong) > 0 {
@@ -115,7 +115,7 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 	r := a.r
 	claim.Changes = nil
 	a.lane.After(pause, func() {
-		if a.host != h || !h.HoldsVerified(claim.Move) {
+		if a.host != h || !h.Arrivals().HoldsVerified(claim.Move) {
 			return
 		}
 		began, l := r.world.Elapsed(), &r.cfg.Limits.Transfer
@@ -139,7 +139,7 @@ func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	if a.host == nil {
 		return false
 	}
-	r, awaited := a.r, a.host.Awaits(entry)
+	r, awaited := a.r, a.host.Arrivals().Awaits(entry)
 	defer a.readOn()
 	if awaited == a.awaited {
 		return awaited.Move != 0

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/store"
 )
 
@@ -75,7 +77,7 @@ func TestDamageToAnErasedCopyCostsNoState(t *testing.T) {
 			r.store.Drop(arriving)
 			checkpoint(2)
 
-			dir := r.cfg.path(stateDir)
+			dir := r.cfg.dir().Path(datadir.State)
 			names, _ := disk.List(dir)
 			for _, name := range names {
 				if !strings.HasSuffix(name, ".sst") {
@@ -93,8 +95,9 @@ func TestDamageToAnErasedCopyCostsNoState(t *testing.T) {
 				t.Fatalf("the reading ended with %v", err)
 			}
 			_ = r.store.Close()
-			for _, name := range r.damageMarks() { // a kill or a full disk may leave a file empty
-				f, err := disk.Create(r.cfg.path(name), vfs.WriteCategoryUnspecified)
+			names, _ = disk.List(r.cfg.Dir)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, datadir.DamageMark) }) { // a kill or a full disk may leave a file empty
+				f, err := disk.Create(r.cfg.dir().Path(name), vfs.WriteCategoryUnspecified)
 				must(err)
 				must(f.Close())
 			}

@@ -90,7 +90,7 @@ func (r *Replica) measureDelay() {
 	if flushed := r.log.Flushed(); flushed != d.flushed || r.node.FlushingFor() > 0 {
 		d.flushed, d.flushedAt = flushed, now
 	}
-	disk := r.probes.overdue()
+	disk := r.probes.Overdue()
 	if d.fresh(d.flushedAt) {
 		disk = max(disk, r.node.FlushTime())
 	}

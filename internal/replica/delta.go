@@ -252,7 +252,7 @@ func (d *deltas) onAsk(from grid.NodeID, m catchup.Message, ask catchup.Ask) {
 		facts.Index, facts.Saved, facts.Takeovers = a.machine.Index(), a.saved, a.tasks.Reached
 		facts.Unverified = a.cutDue || a.held != nil
 		if a.host != nil {
-			facts.Spared, facts.Lacking = a.host.CopySpaces()
+			facts.Spared, facts.Lacking = a.host.Arrivals().CopySpaces()
 			facts.Spared = slices.AppendSeq(facts.Spared, maps.Values(a.tasks.Kept))
 		}
 		d.sender.Lane.Do(func() { d.sender.Asked(from, m, facts) })

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/replica/datadir"
 	"meridian/internal/storage/disk"
 	"meridian/internal/storage/durable"
 )
 
 // L802: it must stop even if its group is idle, or an operator would count on it, and restart the next machine.
 func TestAReplicaStopsWhenADiskTakesThePlaceOfItsOwn(t *testing.T) {
-	for _, name := range []string{".", logDir, stateDir} {
+	for _, name := range []string{".", datadir.Log, datadir.State} {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "data")
 			var stopped error
@@ -34,7 +35,7 @@ func TestAReplicaStopsWhenADiskTakesThePlaceOfItsOwn(t *testing.T) {
 			if !errors.Is(stopped, durable.ErrDisplaced) {
 				t.Errorf("it has stopped with %v", stopped)
 			}
-			if marks, _ := filepath.Glob(filepath.Join(dir, damageMark+"*")); len(marks) > 0 {
+			if marks, _ := filepath.Glob(filepath.Join(dir, datadir.DamageMark+"*")); len(marks) > 0 {
 				t.Error("the other disk is marked as damaged")
 			}
 		})

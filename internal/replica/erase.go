@@ -116,7 +116,7 @@ func (r *Replica) beginCatchUpAgain() {
 // onNoSpace takes the puller's word that a catch-up has run out of space, on its lane. The leader's figure is only
 // a lower bound, so that may happen again and again. Each try copies all that fits, so a long one means a long pause.
 func (r *Replica) onNoSpace() {
-	r.discardDamaged()
+	r.cfg.dir().DiscardDamaged()
 	r.control.Do(func() {
 		d, now, limits := &r.disk, r.world.Elapsed(), &r.cfg.Limits.Transfer
 		r.cfg.Log.Warn("the disk has no space for a peer's state")

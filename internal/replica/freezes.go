@@ -7,7 +7,7 @@ import (
 )
 
 // A frozen service can't run again until the registry has decided its move. So the leader asks the registry while the services that
-// are ready still run, and they are frozen in the entry that logs its answer (host/freeze.go). Only a registry that goes down between
+// are ready still run, and they are frozen in the entry that logs its answer (host/departure/freeze.go). Only a registry that goes down between
 // that answer and its decision strands them.
 //
 // Two answers are logged at least Move.WaveInterval apart. A lone move doesn't wait for that, and many are frozen in waves.

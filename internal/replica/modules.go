@@ -13,6 +13,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/host/programs"
 )
 
 type moduleHash = [sha256.Size]byte
@@ -60,7 +61,7 @@ func (l *moduleLoader) begin(h *host.Host) {
 	if l.reported = (moduleReport{}); h == nil {
 		return
 	}
-	h.UseCache(l.a.r.cfg.Cached)
+	h.Programs().UseCache(l.a.r.cfg.Cached)
 	l.sweep(h)
 }
 
@@ -113,15 +114,15 @@ func (l *moduleLoader) dispatch() {
 	// Anybody can send new modules, and each may take the compiler 1 GiB. So only lost ones are compiled side by side.
 	for q := &l.compilers; len(q.waiting) > 0 && (q.busy == 0 || l.lost[l.next(q)] && !most.Reached(q.busy)); {
 		hash := l.next(q)
-		if !l.a.host.WasGiven(hash) { // it has been dropped meanwhile, which the tasks show only once that is committed
+		if !l.a.host.Modules().WasGiven(hash) { // it has been dropped meanwhile, which the tasks show only once that is committed
 			q.remove(hash)
 			delete(l.lost, hash)
 			delete(l.stages, hash)
 			continue
 		}
-		code := l.a.host.Code(hash)
+		code := l.a.host.Modules().Code(hash)
 		l.run(q, hash, func(h *host.Host) (bool, error) {
-			return true, warm(h, hash, func() (sandbox.Program, error) { return host.Compile(hash, code, cfg.Load) })
+			return true, warm(h, hash, func() (sandbox.Program, error) { return programs.Compile(hash, code, cfg.Load) })
 		})
 	}
 }
@@ -129,7 +130,7 @@ func (l *moduleLoader) dispatch() {
 // openModule gives the host a module from the cache. It makes an instance only if one is about to be needed: a hostile
 // module's may take a second.
 func openModule(h *host.Host, cfg *Config, hash moduleHash, needed bool) (found bool, err error) {
-	if h.Has(hash) {
+	if h.Programs().Has(hash) {
 		return true, nil
 	}
 	var template sandbox.Template
@@ -142,14 +143,14 @@ func openModule(h *host.Host, cfg *Config, hash moduleHash, needed bool) (found 
 	case needed:
 		return true, warm(h, hash, template.NewInstance)
 	}
-	h.Keep(hash, template)
+	h.Programs().Keep(hash, template)
 	return true, nil
 }
 
 func warm(h *host.Host, hash moduleHash, newInstance func() (sandbox.Program, error)) error {
 	program, err := newInstance()
 	if err == nil {
-		h.Warm(hash, program)
+		h.Programs().Warm(hash, program)
 	}
 	return err
 }
@@ -209,7 +210,7 @@ func (l *moduleLoader) report() {
 		switch {
 		case stage == compiled:
 			now.compiled = append(now.compiled, hash[:])
-		case stage == compiling && l.a.host.MayRun(hash):
+		case stage == compiling && l.a.host.Modules().MayRun(hash):
 			now.uncompiled = append(now.uncompiled, hash[:])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/replica/clocks"
 	"meridian/internal/statemachine/host"
 )
 
@@ -33,6 +34,7 @@ func (r *Replica) statusInterval() *limits.Duration {
 // sendOwnStatus tells the leader this replica's status.
 func (r *Replica) sendOwnStatus() {
 	r.statusAt = r.world.Elapsed()
+	lastStamp, steadyTerm := r.steady.Last()
 	wall := r.wall.Now() // even with no leader to tell, since a step is timed from when it is first seen
 	if !r.known.Known {
 		return
@@ -41,7 +43,7 @@ func (r *Replica) sendOwnStatus() {
 	s := &control.ReplicaStatus{
 		Applied: r.state.applied, StateHash: r.state.hash, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.modules.compiled, Uncompiled: r.state.modules.uncompiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chases(),
-		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
+		SteadyTime: int64(r.steady.Now()), SteadyTerm: steadyTerm, LastStamp: int64(lastStamp), WallOffset: int64(r.state.wallOffset),
 		ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, Delay: r.delays.report(), Backoff: r.delays.gaveWay.backoffFor(r.known.Term),
 		Zone: r.cfg.Zone, Preferred: r.prefersToLead(), WritePrice: r.state.writePrice,
@@ -114,8 +116,7 @@ func (r *Replica) onDiverged(index uint64) {
 type observations struct {
 	r        *Replica
 	statuses []*control.ReplicaStatus
-	steady   leaderClock
-	wall     wallEstimate
+	clock    clocks.Leader
 	hashes   map[uint64][]uint64
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
@@ -142,7 +143,7 @@ type observations struct {
 func newObservations(r *Replica) observations {
 	n := r.cfg.Replicas
 	return observations{
-		r: r, statuses: make([]*control.ReplicaStatus, n), steady: newLeaderClock(r), hashes: map[uint64][]uint64{}, outwaited: map[grid.MoveID]replicaSet{},
+		r: r, statuses: make([]*control.ReplicaStatus, n), clock: newLeaderClock(r), hashes: map[uint64][]uint64{}, outwaited: map[grid.MoveID]replicaSet{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
 	}
 }
@@ -162,7 +163,8 @@ func (f *observations) take(from int, s *control.ReplicaStatus) {
 	}
 	sortMoves(s)
 	f.statuses[from] = s
-	f.takeClocks(from, s)
+	f.clock.Take(from, s, f.heardAt[from])
+	f.clock.Review(f.r.gatewayClocks())
 	f.reviewSoon()
 	f.adviseOnSpace(from, s)
 	f.audit(from, s)

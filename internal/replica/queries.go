@@ -52,7 +52,7 @@ func (q *queryDoor) take(from sender, content []byte) {
 			Used:     func(tenant string, fuel int64) { r.control.Do(func() { q.report(tenant, fuel) }) },
 		})
 	}
-	steady := r.steady.now()
+	steady := r.steady.Now()
 	q.desk.Take(queries.Request{
 		Asker: queries.Asker{Gateway: from.NodeID, Path: from.path}, Floor: header.Floor, Queries: reader.Rest(),
 		Steady: steady, Wall: steady.Add(r.state.wallOffset),

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/host"
+	"meridian/internal/statemachine/host/arrival"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/wal"
 )
@@ -86,13 +87,13 @@ func (a *applier) takeLater(entries []wal.Entry) {
 func (a *applier) noteLater(from grid.GroupID, m *control.Message) {
 	l := &a.later
 	if expect := m.GetExpect(); expect != nil && from == grid.Registry {
-		l.copies[grid.MoveID(expect.Move)] = laterCopy{Copy: host.CopyFor(expect), expectedAt: l.read}
+		l.copies[grid.MoveID(expect.Move)] = laterCopy{Copy: arrival.CopyFor(expect), expectedAt: l.read}
 	}
 	if mirror := m.GetMirror(); mirror != nil && !mirror.NoCopy {
 		move := grid.MoveID(mirror.Move)
 		c, known := l.copies[move]
 		if !known {
-			c.Copy, known = a.host.BeforeMirror(move)
+			c.Copy, known = a.host.Arrivals().BeforeMirror(move)
 		}
 		if known && c.Source == from && c.mirroredAt == 0 {
 			c.Until, c.mirroredAt = mirror.Start.GetSourceIndex(), l.read
@@ -110,7 +111,7 @@ func (a *applier) wantCopies() {
 	}
 	for _, move := range slices.Sorted(maps.Keys(l.copies)) {
 		c := l.copies[move]
-		switch _, expected := a.host.BeforeMirror(move); {
+		switch _, expected := a.host.Arrivals().BeforeMirror(move); {
 		case c.expectedAt <= index && !expected: // the machine has asked for it itself, or has aborted it
 			delete(l.copies, move)
 		case c.mirroredAt == 0 || c.Bytes > room || r.limits.MaxLaterCopies.Reached(len(wanted)-len(a.tasks.Copies)):

@@ -34,7 +34,7 @@ func (c *recovery) restore(atLeast uint64, why string) {
 	r.leaveState()
 	c.reopenState("catch-up done", func(done func()) {
 		r.puller.Restore(atLeast, fresh, missed, func() {
-			r.discardDamaged()
+			r.cfg.dir().DiscardDamaged()
 			r.control.Do(func() { c.restoredAt = r.world.Elapsed() })
 			done()
 		})
@@ -83,8 +83,12 @@ func (c *recovery) rerun(why string) {
 func (c *recovery) replayFromCheckpoint(why string, again rerun) {
 	r := c.r
 	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", r.state.checkpoint, "index", r.state.applied)
+	rewind := r.store.Rewind
+	if again == (rerun{}) { // only an entry is in doubt, and not this replica's memory
+		rewind = r.store.RollBack
+	}
 	c.reopenState(rerunEvent, func(done func()) {
-		if err := r.store.Rewind(); err != nil {
+		if err := rewind(); err != nil {
 			r.fail(err)
 			return
 		}

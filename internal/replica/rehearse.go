@@ -29,7 +29,7 @@ func Rehearse(cfg Config, s *store.Store, from []int) error {
 		return formatError(err)
 	}
 	for _, hash := range h.ModulesInUse() {
-		program, err := cfg.Load(h.Code(hash))
+		program, err := cfg.Load(h.Modules().Code(hash))
 		if err != nil && s.Err() == nil {
 			return fmt.Errorf("module %x: %w", hash, err)
 		} else if resident, ok := program.(sandbox.Resident); ok {

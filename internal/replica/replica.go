@@ -22,7 +22,9 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/replica/budget"
+	"meridian/internal/replica/clocks"
 	"meridian/internal/replica/consensus"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/replica/handover"
 	"meridian/internal/replica/queries"
 	"meridian/internal/replica/transfer"
@@ -45,6 +47,7 @@ type Replica struct {
 	control  *heldLane
 	pull     *heldLane
 	task     world.Lane // for the log's spare files, and other small jobs on the disk
+	memory   world.Lane // waits for the cache's fresh memory
 	applier  *applier
 	server   *transfer.Server
 	puller   *transfer.Puller
@@ -71,12 +74,12 @@ type Replica struct {
 	lastLedTerm uint64
 	preference  handover.Preference
 	relievedAt  [grid.MaxReplicas]time.Duration // when it last asked each to lead, for being slow or for lack of links to disks with space
-	steady      followerClock
+	steady      clocks.Follower
 	wall        *world.WallClock
 	statusAt    time.Duration // when it last told the leader its status
 	preparing   bool
 	disk        diskState
-	probes      diskProbes
+	probes      datadir.Probes
 	delays      delays
 	trail       trail
 	recovery    recovery
@@ -145,17 +148,20 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
+	r.memory = w.NewLane("memory", world.Background)
 	r.task, r.account = w.NewLane("chore", world.Background), budget.NewAccount(&cfg.Limits.Budget)
 	r.hashes.ring, r.hashes.kept = make([]uint64, r.limits.KeptHashes.Get()), &r.limits.KeptHashes
 	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.delays = delays{world: w, self: cfg.Self, replicas: cfg.Replicas, window: &r.limits.DelayWindow}
 	r.gateways, r.recovery = map[uint16]gateway{}, recovery{r: r}
-	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
+	r.steady, r.wall = clocks.NewFollower(w), world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openState(); err != nil {
 		return nil, err
 	}
 	r.queries.r, r.queries.guard = r, queries.NewGuard(w.NewLane("machine", world.Compute), w.Elapsed)
-	r.applier, r.probes = newApplier(r), newDiskProbes(r)
+	r.applier = newApplier(r)
+	logInPlace := func() error { return r.log.CheckPlace() } // the log is open before the control lane runs
+	r.probes = datadir.NewProbes(r.cfg.dir(), w, r.control, r.limits, logInPlace, r.fail)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		Budget:         r.account,
@@ -192,7 +198,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		index, err = r.applier.open()
 	}
 	if err != nil {
-		r.markDamage(err)
+		r.cfg.dir().MarkDamage(err)
 		return nil, errors.Join(formatError(err), r.Close())
 	}
 	r.health.Store(&control.Health{Role: "recovering", WaitingFor: "its log to open"})
@@ -214,14 +220,14 @@ func (r *Replica) Close() error {
 	if r.node != nil {
 		*r.cfg.Memory = r.node.Memory()
 	}
-	return errors.Join(r.probes.close(), r.store.Close(), r.log.Close())
+	return errors.Join(r.probes.Close(), r.store.Close(), r.log.Close())
 }
 
 // fail stops the replica, from any goroutine. It sends nothing more, and heals when it is opened again.
 func (r *Replica) fail(err error) {
 	r.stop.Do(func() {
 		r.stopped.Store(true)
-		r.markDamage(err)
+		r.cfg.dir().MarkDamage(err)
 		r.cfg.Stopped(formatError(err))
 	})
 }
@@ -265,7 +271,7 @@ func (r *Replica) receive(from sender, frame []byte) {
 }
 
 func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
-	fromPeer, fromGateway := from.Group == r.cfg.Self.Group, from.Group == grid.Gateways && from.Index < maxGateways
+	fromPeer, fromGateway := from.Group == r.cfg.Self.Group, from.Group == grid.Gateways && from.Index < clocks.MaxGateways
 	if fromGateway {
 		r.noteGateway(from, kind, content)
 	}
@@ -471,7 +477,7 @@ func (r *Replica) noteFitness() {
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
 	r.cfg.Upgrade.AskGroup()
 	r.space.Release()
-	r.task.Do(func() { r.discardDamaged(); r.discardUnreadable() })
+	r.task.Do(func() { r.cfg.dir().DiscardDamaged(); r.cfg.dir().DiscardUnreadable() })
 	r.sendOwnStatus()
 	r.publishHealth()
 }
@@ -505,7 +511,7 @@ func (r *Replica) tick() {
 		r.sendOwnStatus()
 	}
 	r.askPeers()
-	r.probes.tick()
+	r.probes.Tick()
 	if !r.limits.IdleBytes.Exceeded(r.log.Bytes(r.lastAtTick)) {
 		r.space.Idle()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry"
@@ -22,7 +23,7 @@ func Restore(cfg Config, from versions.Set, r machine.Restore, pages func(add fu
 			return fmt.Errorf("the backup has the formats %v, and this build has only %v: use a newer build", from, versions.Set(build.Formats))
 		}
 	}
-	s, err := store.Open(cfg.FS, cfg.path(stateDir), store.Options{UnrankedCompactions: cfg.UnrankedCompactions})
+	s, err := store.Open(cfg.FS, cfg.dir().Path(datadir.State), store.Options{UnrankedCompactions: cfg.UnrankedCompactions})
 	if err != nil {
 		return err
 	}

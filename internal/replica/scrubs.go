@@ -29,7 +29,7 @@ type takeoverScrub struct {
 
 // readTakenOver begins with those of the last entry.
 func (a *applier) readTakenOver() {
-	h, finals := a.host, a.host.TakeFinals()
+	h, finals := a.host, a.host.Arrivals().TakeFinals()
 	if a.lend(finals); len(finals) == 0 {
 		return
 	}

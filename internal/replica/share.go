@@ -56,7 +56,7 @@ func grantIn(o *control.Observations) budget.Grant {
 
 // age returns the time since an entry was proposed.
 func (l *leader) age(out *machine.Output) time.Duration {
-	return max(0, l.observations.steady.now().Sub(out.Now))
+	return max(0, l.observations.clock.Now().Sub(out.Now))
 }
 
 // timeEntry is called when an entry's results may leave, with its age when they were ready.

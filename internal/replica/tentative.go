@@ -151,7 +151,7 @@ func (r *Replica) takeResults() {
 func (r *Replica) onApplied(e result) (news bool) {
 	s, g := &r.state, &r.state.verification
 	term, _ := r.log.Term(e.index)
-	r.steady.follow(e.now, term)
+	r.steady.Follow(e.now, term)
 	news = r.audited(e.index) || r.entersTerm(e.index)
 	for _, index := range s.tasks.Reached {
 		news = news || s.applied < index && index <= e.index || r.leader != nil && g.logged < e.logged // a takeover may have become stable
@@ -229,5 +229,5 @@ func (a *applier) awaitCommit(index uint64) {
 // needsCommit reports whether the replica would have to do more for an entry than run it.
 func (a *applier) needsCommit(entry machine.Opened) bool {
 	return entry.Halt != nil || entry.Observations.GetPinImage() || entry.Observations.GetCut() > a.machine.LastCut() ||
-		a.host != nil && a.host.Awaits(entry).Move != 0
+		a.host != nil && a.host.Arrivals().Awaits(entry).Move != 0
 }

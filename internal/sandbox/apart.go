@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"meridian/internal/sandbox/x64"
 )
 
 // The limits of package rewrite are a guess at what the compiler will need, and fuel is a guess at time. So before any
@@ -28,8 +30,9 @@ type allowance struct {
 var checkAllowance = allowance{bytes: 1 << 30, total: time.Minute, initialise: time.Second}
 
 const (
-	checkVariable = "MERIDIAN_CHECK_MODULE" // makes a process check the module on its input: an allowance, and a cache
+	checkVariable = "MERIDIAN_CHECK_MODULE" // makes a process check the module on its input: its limits, and a cache
 	exitInvalid   = 3
+	exitBloated   = 4
 	checkPoll     = 10 * time.Millisecond
 	maxAccepted   = 1024
 )
@@ -43,9 +46,12 @@ func init() {
 
 // CheckApart is Check in a child process, which can neither take this one's memory nor hold up its collections. It also
 // refuses a module that takes too much memory or time to load. Unlike Check's, that verdict may differ between machines.
-func (e *Engine) CheckApart(code []byte) error { return e.checkWithin(checkAllowance, code) }
+// A module that would load, but has more bytes of machine code than given, gets ErrBloated. That limit must be the same each time.
+func (e *Engine) CheckApart(code []byte, maxMachineCode int) error {
+	return e.checkWithin(checkAllowance, code, maxMachineCode)
+}
 
-func (e *Engine) checkWithin(a allowance, code []byte) error {
+func (e *Engine) checkWithin(a allowance, code []byte, maxMachineCode int) error {
 	hash := sha256.Sum256(code)
 	_, err, _ := e.checking.Do(string(hash[:]), func() (any, error) {
 		e.mu.Lock()
@@ -54,7 +60,7 @@ func (e *Engine) checkWithin(a allowance, code []byte) error {
 		if known {
 			return nil, nil
 		}
-		if err := runCheck(a, e.cache.dir, code); err != nil {
+		if err := runCheck(a, e.cache.dir, code, maxMachineCode); err != nil {
 			return nil, err
 		}
 		e.mu.Lock()
@@ -68,7 +74,7 @@ func (e *Engine) checkWithin(a allowance, code []byte) error {
 	return err
 }
 
-func runCheck(a allowance, cacheDir string, code []byte) (err error) {
+func runCheck(a allowance, cacheDir string, code []byte, maxMachineCode int) (err error) {
 	self := "/proc/self/exe" // which is still this build if its file has been replaced
 	if runtime.GOOS != "linux" {
 		if self, err = os.Executable(); err != nil {
@@ -77,7 +83,7 @@ func runCheck(a allowance, cacheDir string, code []byte) (err error) {
 	}
 	child := exec.Command(self)
 	child.Args = []string{"meridian-check"}
-	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %d %q", checkVariable, a.bytes, a.total, a.initialise, cacheDir))
+	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %d %d %q", checkVariable, a.bytes, a.total, a.initialise, maxMachineCode, cacheDir))
 	child.Stdin = bytes.NewReader(code)
 	said, err := child.CombinedOutput()
 	line, _, _ := strings.Cut(string(said), "\n")
@@ -86,6 +92,8 @@ func runCheck(a allowance, cacheDir string, code []byte) (err error) {
 		return nil
 	case child.ProcessState.ExitCode() == exitInvalid:
 		return invalid(errors.New(strings.TrimPrefix(line, ErrInvalidModule.Error()+": ")))
+	case child.ProcessState.ExitCode() == exitBloated:
+		return fmt.Errorf("%w%s", ErrBloated, strings.TrimPrefix(line, ErrBloated.Error()))
 	}
 	return fmt.Errorf("checking the module: %w: %s", err, line)
 }
@@ -94,7 +102,9 @@ func endCheck(err error) {
 	if err == nil {
 		os.Exit(0)
 	}
-	if fmt.Println(err); errors.Is(err, ErrInvalidModule) {
+	if fmt.Println(err); errors.Is(err, ErrBloated) {
+		os.Exit(exitBloated)
+	} else if errors.Is(err, ErrInvalidModule) {
 		os.Exit(exitInvalid)
 	}
 	os.Exit(1)
@@ -102,8 +112,9 @@ func endCheck(err error) {
 
 func serveCheck(order string) error {
 	var a allowance
+	var maxMachineCode int
 	var cacheDir string
-	if _, err := fmt.Sscanf(order, "%d %d %d %q", &a.bytes, &a.total, &a.initialise, &cacheDir); err != nil {
+	if _, err := fmt.Sscanf(order, "%d %d %d %d %q", &a.bytes, &a.total, &a.initialise, &maxMachineCode, &cacheDir); err != nil {
 		return err
 	}
 	parent := os.Getppid()
@@ -114,8 +125,36 @@ func serveCheck(order string) error {
 	}
 	e, _ := NewEngine(cacheDir)    // which works without its cache
 	e.initialise = a.timedInstance // so a module that is refused for that doesn't reach the cache
-	_, err = e.compiledFor(code)
+	c, err := e.compiledFor(code)
+	if err != nil {
+		return err
+	}
+	if err = checkMachineCode(code, c, maxMachineCode); err != nil {
+		e.cache.remove(sha256.Sum256(code))
+	}
 	return err
+}
+
+// checkMachineCode holds a module to what it counts for in its group's budget. Go makes about one byte of machine code for
+// each of its own, and C and Rust under three, but calls with 64 arguments and results make 800. It goes by package x64 on
+// every processor, so all gateways agree. Load has no such limit, since it must take whatever a grid has stored.
+func checkMachineCode(code []byte, c *compiled, limit int) error {
+	size := len(c.code.Bytes())
+	if _, own := c.executable.(*ownCode); !own {
+		m, err := rewritten(code)
+		if err != nil {
+			return invalid(err)
+		}
+		machineCode, _, err := x64.Compile(m)
+		if err != nil {
+			return invalid(err)
+		}
+		size = len(machineCode)
+	}
+	if size > limit {
+		return fmt.Errorf("%w: it compiles to %d bytes, and the limit for a module of its size is %d", ErrBloated, size, limit)
+	}
+	return nil
 }
 
 func (a allowance) timedInstance(c *compiled) (*instance, error) {

@@ -105,6 +105,13 @@ func (c cache) open(hash [sha256.Size]byte) *compiled {
 	return module
 }
 
+// remove takes a module's file away. A process that has it open keeps it.
+func (c cache) remove(hash [sha256.Size]byte) {
+	if c.dir != "" {
+		_ = os.Remove(c.path(hash)) // or else prune will
+	}
+}
+
 // readBuffers spare the collector: a restart opens hundreds of modules, and each has megabytes of image.
 var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
 )
 
@@ -15,7 +16,7 @@ func TestALargeGoModuleLoadsAndFitsItsFuel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := runCheck(allowance{checkAllowance.bytes / 2, time.Hour, checkAllowance.initialise}, "", code); err != nil {
+	if err := runCheck(allowance{checkAllowance.bytes / 2, time.Hour, checkAllowance.initialise}, "", code, grid.ModuleMemory(len(code))); err != nil {
 		t.Error("with half the memory:", err)
 	}
 	began := time.Now()

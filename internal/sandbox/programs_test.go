@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox/guestbuild"
 )
 
@@ -31,6 +32,9 @@ func TestRealProgramsComputeWhatTheInterpreterDoes(t *testing.T) {
 			t.Parallel()
 			code := build(t)
 			p, other, interpret, replies := load(t, code), loadWith(t, buildWithWazero, code), interpreted(t, code), map[string]bool{}
+			if own, ok := p.(*instance).compiled.executable.(*ownCode); ok && len(own.code) > grid.ModuleMemory(len(code))/2 {
+				t.Errorf("its %d bytes make %d of machine code, which is over half of the limit", len(code), len(own.code))
+			}
 			for i := range *programInputs {
 				m := callOf("run", fmt.Sprint(i))
 				got, want := runOn(p, newRecorder(), m), string(interpret(m))

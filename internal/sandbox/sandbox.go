@@ -147,3 +147,6 @@ const ErrNoQueries Reject = "the service has no queries"
 // ErrInvalidModule is wrapped by the errors of Check and Load that are the
 // module's fault. Any other error is this machine's.
 var ErrInvalidModule = errors.New("invalid module")
+
+// ErrBloated is an ErrInvalidModule of CheckApart alone: Load would take the module, but its group's budget would not cover it.
+var ErrBloated = invalid(errors.New("too much machine code"))

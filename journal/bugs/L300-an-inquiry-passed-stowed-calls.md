@@ -7,7 +7,7 @@ So the reject is true in that they never run, and none runs twice or out of orde
 **The cause.** A source forwards its service's mailbox at once, but stowed calls follow by the overflow. The [runbook](../../docs/runbook.md#a-group-that-is-gone) allows such a reject if an end is moving just then.
 But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can wait in a line for as long as an outage lasts, so the move may come long after the retirement.
 
-**The fix** (`depart`, in [`host/departure.go`](../../internal/statemachine/host/departure.go)). If the service has an overflow, an inquiry that settles calls goes that way too.
+**The fix** (`depart`, in [`host/departure.go`](../../internal/statemachine/host/departure/departure.go)). If the service has an overflow, an inquiry that settles calls goes that way too.
 
 **The test** is `TestAnInquiryStaysBehindSpilledCallsWhenTheirCalleeLeaves`, in `internal/statemachine/host`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** A leader took each follower's reading of its clock to be as new as the moment when it read it. Those that had waited in the socket were early by the pause, and the log's wall time followed them, until the next ones came. A slow link did the same.
 
-**The fix** ([`replica/wall.go`](../../internal/replica/wall.go)). A reading bounds the follower's clock from below. The same report has that follower's steady time, which lags the leader's, so the difference of the two bounds it from above, however long the report took.
+**The fix** ([`replica/wall.go`](../../internal/replica/clocks/wall.go)). A reading bounds the follower's clock from below. The same report has that follower's steady time, which lags the leader's, so the difference of the two bounds it from above, however long the report took.
 The reading counts as the time between those bounds that is nearest to the log's. So the time goes back only as far as clocks show that it is ahead.
 
 **The test.** `TestAPauseOfTheLeaderDoesNotTurnTheTimeBack`, in `internal/testing/sim`. In the finder's case, none of 4,912 calls ran.

@@ -4,7 +4,7 @@
 
 **The cause.** A service that waited for its module reported that wait as a backlog, and the gateway refused calls to shorten it. One turn clears the whole mailbox, so that shortened nothing.
 
-**The fix** ([`host/residence.go`](../../internal/statemachine/host/residence.go)). That wait counts as a freeze does: it is not reported, and the estimate begins anew when it ends.
+**The fix** ([`host/residence.go`](../../internal/statemachine/host/modules/residence.go)). That wait counts as a freeze does: it is not reported, and the estimate begins anew when it ends.
 
 **What it costs.** Such a service's calls are bounded only by memory and by the gateway's window. Each reload visits the group's services once.
 

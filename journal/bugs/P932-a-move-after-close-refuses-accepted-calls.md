@@ -4,7 +4,7 @@
 
 **The cause.** The destination admitted their copies anew, by the new audience and the quota of CPU. Those beyond `HeldCopyBytes` were turned back, and their resends were strangers too.
 
-**The fix** ([`host/held.go`](../../internal/statemachine/host/held.go)). A copy has been admitted. And a move waits for such calls if they might not be copied.
+**The fix** ([`host/held.go`](../../internal/statemachine/host/departure/held.go)). A copy has been admitted. And a move waits for such calls if they might not be copied.
 
 **What it costs.** That wait. Copying them all was tried first, and was far worse: [S1011](S1011-a-closed-services-move-cuts-a-stream.md).
 

@@ -181,6 +181,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S813](S813-a-leader-with-a-slow-store.md): a leader with a slow store held its services to that speed, and never gave way.
 - [S962](S962-the-lead-went-round-for-late-answers.md): the lead went round while another group's answers were only late.
 - [S1460](S1460-a-slow-leader-with-a-small-cache.md): with a small cache, a leader whose store was slow no longer gave way.
+- [S3190](S3190-a-hand-over-costs-more-than-it-saves.md): on a large, busy grid a hand-over costs more than it saves.
 
 ## A node acted on an old view of the grid
 
@@ -366,6 +367,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S690](S690-a-resting-service-kept-its-group-logging.md): a service that rested, or waited for its quota, kept its group logging empty entries.
 - [H2970](H2970-returning-calls-ran-without-fuel.md): calls that returned ran on without fuel.
 - [H2971](H2971-a-reject-made-a-deep-stack-cheap.md): a reject made a deep stack cheap, and the compilers could disagree on it.
+- [H3080](H3080-a-small-module-made-much-machine-code.md): a small module made far more machine code than it counted for.
 - [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
 - [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
 - [H800](H800-listing-tokens-takes-the-registry-down.md): one tenant that lists its tokens takes the registry down.
@@ -697,6 +699,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S964](S964-returning-followers-stall-a-busy-leader.md): followers that come back stall a leader with little to spare.
 - [S1201](S1201-slow-leaders-and-a-fast-one-that-is-cut-off.md): slow leaders kept handing over to a fast replica that was cut off.
 - [S2751](S2751-a-needed-follower-is-behind.md): a group stands until a follower that it comes to need has caught up.
+- [S3000](S3000-a-replica-stayed-cold-after-a-delta.md): a replica of a large group ran at half its speed for minutes after a delta.
+- [S3060](S3060-a-pile-of-calls-was-kept.md): a gateway kept 2,048 calls piled up for a slow follower, and took long polls for such a pile.
+- [S3061](S3061-each-page-passed-the-same-deletions.md): each page of a delta passed the same deletions again.
 - [S2910](S2910-an-outage-was-taken-for-strain.md): an outage was taken for a slow follower, and calls were refused.
 - [S1202](S1202-a-second-lost-leader-costs-a-replay.md): a second lost leader can cost a replay.
 - [S2000](S2000-a-busy-groups-follower-stays-behind.md): a busy group's follower stays behind, and a lost leader then costs the whole lag.
@@ -726,6 +731,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 ## Slips and omissions with no common cause
 
 - [P2850](P2850-a-small-group-was-promised-work.md): `add-group` promised work to a group that was too small to get any.
+- [P3120](P3120-a-query-was-told-busy.md): a query whose instance had to migrate first was told `busy`, which clients do not send again.
+- [P3150](P3150-a-drain-chose-the-smallest-group.md): a drain of the largest group put services on a group of one, beside groups of three.
+- [P3151](P3151-an-unknown-freeze-was-called-zero.md): `move` called a freeze 0 s long that a slow source had yet to report.
 - [P2802](P2802-a-key-saved-by-windows-was-refused.md): a key for users that Windows had saved was refused.
 - [P2801](P2801-reads-of-topics-counted-as-queries.md): a gateway's reads of topics were counted as clients' queries.
 - [P2552](P2552-a-secret-of-257-bytes-was-refused.md): a secret of more than 256 bytes was refused.

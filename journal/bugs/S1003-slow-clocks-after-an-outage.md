@@ -4,7 +4,7 @@
 
 **The cause.** The time in the log loses each outage. It then lay between the slow clocks and the right ones, and was kept. [L826's fix](L826-replicas-wrong-clocks-fail-calls.md) let gateways and one replica correct only 10 s.
 
-**The fix** ([`replica/wall.go`](../../internal/replica/wall.go)). They may take it forward by any amount if most replicas are far before the log's time, which no outage explains. **It costs** nothing while most replicas are right.
+**The fix** ([`replica/wall.go`](../../internal/replica/clocks/wall.go)). They may take it forward by any amount if most replicas are far before the log's time, which no outage explains. **It costs** nothing while most replicas are right.
 
 One slow gateway of two, with one slow replica, did the same. So a tie among gateways is broken in the same way: the half that is far before the log's time doesn't count.
 

@@ -32,4 +32,8 @@ To wait for over 10 s, as the follower that lacks CPU time would need, has the s
 Now the one rule of `replica/trail.go` holds for takeovers too, but one wait for a copy makes a replica unready after 1.5 s. So those followers are no quicker than before: only the report has changed.
 A follower that falls further behind [takes a delta](../catching-up-by-a-delta.md#amid-moves). What is left is one that can't carry the moves' bytes at all. Moves [must not wait](P1901-moves-wait-for-a-straggler.md) for it, so it can only fall behind.
 
+**Seen again** in wide seed 47 at c2daa80d, in the trial "divergences". Three followers had pages of 128 B, so each delta took 5 to 29 s. By then the moves' old copies were gone, and they were stuck again.
+Sending a small service whole when its changes outweigh it gained nothing. With a longer outline in each fetch the seed passed, but deltas still took up to 12 s, so that was luck. Neither was kept.
+That build had [other draws](../packages-of-host-and-replica.md#limits) of the limits. They are undone, and **that mends nothing.**
+
 **The tests.** `sim`: the four `…BecomesReadyAmid…` of `slow_copier_test.go`, with the tag `slow`. That of the follower which can't carry the moves is expected to fail. A rare wide seed may fail so too, in the trials "divergences" and "old disks".

@@ -6,6 +6,6 @@
 
 **The cause.** Getting ready to freeze writes the service's head and its usage. The first of those batches took the stream's last room, so the second was left over, and the freeze was put off. That happened at each try, and used up the service's credit for writes.
 
-**The fix** ([`host/departure.go`](../../internal/statemachine/host/departure.go)). If the service is out of credit and has written nothing else in that entry, those batches need no room. **It costs** at most those bytes beyond the window.
+**The fix** ([`host/departure.go`](../../internal/statemachine/host/departure/departure.go)). If the service is out of credit and has written nothing else in that entry, those batches need no room. **It costs** at most those bytes beyond the window.
 
 **The test.** `TestASlowedServiceIsFrozenThoughItsLastWritesFillBatches`, in `host`.

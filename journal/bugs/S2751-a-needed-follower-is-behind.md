@@ -8,6 +8,6 @@ Open. No answer is wrong.
 
 **The cause.** A majority must run each entry. A slow follower may be 2 s behind, or twice as long as its last delta took, and replays slowly. Its peers can save no later state than they have, since none is verified without it.
 
-**What a fix needs** is in [the design](../a-weak-majority.md#what-is-left).
+**What a fix needs** is a far cheaper delta for the follower: see [what was tried](../a-needed-follower.md).
 
 **The test.** `TestAFollowerThatIsBehindWhenItIsNeededCostsUnderTwoSeconds` (`sim`) is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/identity/token"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
@@ -111,7 +112,11 @@ func (s *Server) storeModule(ctx context.Context, m *apiv1.Module, revival bool)
 	case len(m.Code) > sandbox.MaxModule:
 		return nil, invalid("the module has %d bytes, and the most is %d", len(m.Code), sandbox.MaxModule)
 	}
-	if err := s.check(ctx, m.Code); err != nil {
+	err = s.check(ctx, m.Code)
+	if errors.Is(err, sandbox.ErrBloated) && Caller(ctx).Role.Allows(token.Operate) {
+		err = nil // an operator sets the budget, and must be able to import or revive what an earlier release has accepted
+	}
+	if err != nil {
 		return nil, err
 	}
 	stored := new(apiv1.DeployResponse)

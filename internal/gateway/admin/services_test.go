@@ -64,3 +64,31 @@ func TestAResendIsAnsweredByItsKeyThoughItsModuleIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOperatorMayStoreAModuleWithTooMuchMachineCode(t *testing.T) {
+	registry := fullRegistry{make(chan *router.Router, 1)}
+	w := process.New(registry, new(process.Clock))
+	defer w.Stop()
+	r := router.New(router.Config{Sizes: grid.AllOf(1)}, w)
+	registry.asker <- r
+	r.Receive(grid.NodeID{Group: grid.Registry}, grid.Leadership{Term: 1, Known: true}.Frame())
+	const reachesTheRegistry = connect.CodeResourceExhausted
+	for _, c := range []struct {
+		verdict error
+		role    token.Role
+		revival bool
+		want    connect.Code
+	}{
+		{sandbox.ErrBloated, token.Operate, true, reachesTheRegistry},
+		{sandbox.ErrBloated, token.Operate, false, reachesTheRegistry},
+		{sandbox.ErrBloated, token.Deploy, false, connect.CodeInvalidArgument},
+		{sandbox.ErrBloated, token.Deploy, true, connect.CodeInvalidArgument},
+		{sandbox.ErrInvalidModule, token.Operate, true, connect.CodeInvalidArgument},
+	} {
+		s := New(Config{Router: r, Sizes: grid.AllOf(1), Check: func([]byte) error { return c.verdict }})
+		_, err := s.storeModule(WithCaller(t.Context(), token.Claims{Role: c.role}), &apiv1.Module{Code: []byte("code")}, c.revival)
+		if connect.CodeOf(err) != c.want {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

@@ -171,3 +171,12 @@ func TestOnlyAnOperatorMovesAServiceToASmallerGroup(t *testing.T) {
 	g[0].Services = equal(2, Service{Busy: 0.01})
 	expect(t, g.Drain(&g[0]), "s0>2 s1>2", "")
 }
+
+func TestAServiceThatMustGoToASmallerGroupGoesToTheLargestThatCanHoldIt(t *testing.T) {
+	g := Grid{group(0, equal(2, Service{Busy: 0.2, Bytes: 1 << 20})...), group(1), group(2, Service{Busy: 0.1}), group(3, Service{Busy: 0.7})}
+	g[0].Replicas, g[1].Replicas, g[2].Replicas, g[3].Replicas = 7, 1, 3, 5
+	expect(t, g.Drain(&g[0]), "s0>3 s1>3", "")
+	expect(t, g.Busiest(&g[0], 2), "s0>3 s1>3", "")
+	g[3].Closed = true
+	expect(t, g.Drain(&g[0]), "s0>2 s1>2", "")
+}

@@ -20,26 +20,28 @@ func (g *Group) busiestFirst(keep func(*Service) bool) (services []*Service) {
 }
 
 // spread finds a group for each service in turn. An operator has asked for that, so it lowers its demands until one will do, and Warnings tells of it.
-// It begins with groups that have at least so many replicas, and gives a service fewer than it has only if nothing else can hold it.
+// It begins with groups that have at least so many replicas, and gives a service fewer than it has only if no larger group can hold it.
 func (g Grid) spread(source *Group, services []*Service, replicas int) Plan {
 	d, from := g.newDraft(noLimits), &place{Group: Grid{*source}.clone()[0]}
 	cool := filledMarks(DefaultHot).with(CPU, DefaultHot).with(Log, DefaultHot)
 	roomy := cool.with(CPU, math.Inf(1)).with(Log, math.Inf(1))
+	demands := []func(*place, *Service) bool{func(to *place, s *Service) bool { return to.Replicas >= replicas && to.fits(s, &cool) }}
+	for _, least := range g.sizesUpTo(from.Replicas) {
+		demands = append(demands,
+			func(to *place, s *Service) bool { return to.Replicas >= least && to.fits(s, &cool) },
+			func(to *place, s *Service) bool { return to.Replicas >= least && to.fits(s, &roomy) },
+			func(to *place, s *Service) bool {
+				return to.Replicas >= least && to.holds(s) && to.Modules.fit(s.Module)
+			},
+		)
+	}
+	demands = append(demands, func(to *place, s *Service) bool { return to.Modules.fit(s.Module) })
 	homeless := 0
 	for _, s := range services {
 		var to *place
-		for _, suitable := range [...]func(*place) bool{
-			func(to *place) bool { return to.Replicas >= replicas && to.fits(s, &cool) },
-			func(to *place) bool { return to.protects(from) && to.fits(s, &cool) },
-			func(to *place) bool { return to.protects(from) && to.fits(s, &roomy) },
-			func(to *place) bool { return to.protects(from) && to.holds(s) && to.Modules.fit(s.Module) },
-			func(to *place) bool { return to.fits(s, &cool) },
-			func(to *place) bool { return to.fits(s, &roomy) },
-			func(to *place) bool { return to.holds(s) && to.Modules.fit(s.Module) },
-			func(to *place) bool { return to.Modules.fit(s.Module) },
-		} {
+		for _, demand := range demands {
 			if to == nil {
-				to = d.destination(from, s, suitable)
+				to = d.destination(from, s, func(to *place) bool { return demand(to, s) })
 			}
 		}
 		if to == nil {
@@ -54,6 +56,17 @@ func (g Grid) spread(source *Group, services []*Service, replicas int) Plan {
 		d.plan.note("no other group can take services: add one")
 	}
 	return d.finish()
+}
+
+// sizesUpTo returns a number of replicas, and then each smaller one that a group has, falling.
+func (g Grid) sizesUpTo(most int) []int {
+	sizes := []int{most}
+	for i := range g {
+		sizes = append(sizes, min(g[i].Replicas, most))
+	}
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return slices.Compact(sizes)
 }
 
 // Busiest spreads the n busiest services of a group over the open groups.

@@ -153,6 +153,10 @@ func (t *tracker) enter(in *Call, done func(Outcome), cleared bool) {
 		t.holdStranger(s, in, done)
 		return
 	}
+	if t.answersAtOnce(s, in) {
+		done(s.eraAnswer(in.Tag, in.instance))
+		return
+	}
 	s.noteSubject(in.Session.Subject())
 	ack := in.Received == in.Number
 	if !ack {

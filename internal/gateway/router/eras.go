@@ -70,7 +70,7 @@ func (t *tracker) giveEra(s *service) {
 	if !s.reachable() {
 		return
 	}
-	if s.era == 0 || t.now-s.eraAt > t.cfg.Limits.Client.SessionTTL.Get()/cachedEraShare {
+	if !t.knowsEra(s) {
 		t.wantEra(s)
 		return
 	}
@@ -81,16 +81,30 @@ func (t *tracker) giveEra(s *service) {
 				t.holdStranger(s, &w.call, w.done)
 			}
 		case c.eras == AsksForEra:
-			answer := Outcome{Code: outcome.Replied, Era: s.era}
-			if len(c.instance.key) > 0 {
-				answer.Body = []byte(s.address)
-			}
-			t.finish(c, answer)
+			t.finish(c, s.eraAnswer(0, c.instance))
 		default:
 			c.era = s.era
 			s.setState(c, held)
 		}
 	}
+}
+
+func (t *tracker) knowsEra(s *service) bool {
+	return s.era != 0 && t.now-s.eraAt <= t.cfg.Limits.Client.SessionTTL.Get()/cachedEraShare
+}
+
+func (s *service) eraAnswer(tag uint64, of instance) Outcome {
+	answer := Outcome{Tag: tag, Code: outcome.Replied, Era: s.era}
+	if len(of.key) > 0 {
+		answer.Body = []byte(s.address)
+	}
+	return answer
+}
+
+// answersAtOnce reports whether a question that has been let in needs no place in the queue. About every second call to a large
+// class comes after such a question.
+func (t *tracker) answersAtOnce(s *service, in *Call) bool {
+	return in.Eras == AsksForEra && s.reachable() && t.knowsEra(s) && s.admits(in.Caller)
 }
 
 func (t *tracker) wantEra(s *service) {

@@ -27,7 +27,7 @@ func (l *links) sendBy(p grid.Path, to grid.NodeID, frame []byte) {
 	l.world.Send(p.Next(to), grid.Urgent, p.Wrap(l.self(), to, frame))
 }
 
-// probeFrame carries this gateway's clock and the group's last time, against which the group checks its own: see replica/wall.go.
+// probeFrame carries this gateway's clock and the group's last time, against which the group checks its own: see replica/clocks/wall.go.
 // It also carries the long waits for the group's services, so that any gateway's status can show them.
 func (l *links) probeFrame(g *group) []byte {
 	clock := &control.Clock{

@@ -251,6 +251,8 @@ func (r *querier) passOn(q *query, o Outcome) {
 		r.finish(q, returned(0, q.Body, false))
 	case o.Code.Kind() == outcome.Unknown:
 		r.finish(q, Outcome{Code: outcome.Unavailable})
+	case o.Code == outcome.Busy: // no answer in time, so its client may send it again
+		r.finish(q, Outcome{Code: outcome.Unavailable, Body: o.Body})
 	default:
 		r.finish(q, Outcome{Code: o.Code, Route: o.Route, Body: o.Body, RetryAfter: o.RetryAfter})
 	}

@@ -33,6 +33,9 @@ type strains struct {
 	// shedding has those that have had a share. Every attempt avoids them, or it would wait in its group for a number that was refused.
 	shedding grid.GroupSet
 	shunned  grid.GroupList
+
+	heardAt time.Duration // from any such leader, heeded or not
+	polls   int           // the calls that had long waited for their services when the first of them spoke. Those are no pile
 }
 
 func (s *strains) of(group grid.GroupID) *strain {
@@ -44,11 +47,30 @@ func (s *strains) of(group grid.GroupID) *strain {
 	return nil
 }
 
-// takeStrain heeds a leader only while calls pile up. A few callers that wait for their answers, as through a restart, gain nothing from refusals.
+// takeStrain heeds a leader once calls have piled up. A few callers that wait for their answers, as through a restart, gain nothing from refusals.
+// It then does so until the strain ends, or the pile would be kept at that size.
 func (t *tracker) takeStrain(group grid.GroupID, wait time.Duration) {
-	if t.limits.PiledCalls.Reached(t.open) {
+	s := &t.admitter.strains
+	if s.heardAt == 0 || t.limits.DelayTolerance.Exceeded(t.now-s.heardAt) {
+		s.polls = t.countTakenBefore(t.now - pollTolerances*t.limits.DelayTolerance.Get())
+	}
+	if s.heardAt = t.now; s.of(group) != nil || t.limits.PiledCalls.Reached(max(0, t.open-s.polls)) {
 		t.admitter.noteStrain(group, t.now, wait)
 	}
+}
+
+// pollTolerances of DelayTolerance are longer than a leader takes to find that it is strained.
+const pollTolerances = 4
+
+func (t *tracker) countTakenBefore(at time.Duration) (n int) {
+	for _, s := range t.active {
+		for c := s.calls.first; c != nil; c = c.links[byArrival].next {
+			if c.takenAt != 0 && c.takenAt < at {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 func (a *admitter) noteStrain(group grid.GroupID, now, wait time.Duration) {

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/node/program"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 	"meridian/internal/replica/formats"
 )
 
@@ -23,7 +23,7 @@ func (g *Grid) diskFormats() (disks []versions.Set) {
 		}
 		if sets, _ := formats.Marked(n.data); len(sets) > 0 {
 			disks = append(disks, sets[0])
-		} else if log, _ := os.ReadDir(filepath.Join(n.data, replica.Folders[0])); len(log) > 0 {
+		} else if log, _ := os.ReadDir(filepath.Join(n.data, datadir.Folders[0])); len(log) > 0 {
 			disks = append(disks, nil)
 		}
 	}

@@ -2,24 +2,42 @@
 // their garbage several times a second, and calls would wait for that.
 package bulk
 
-import "sync"
+import (
+	"sync"
+	"unsafe"
+)
 
-// bufferBytes holds a full page and its head. No other memory is likely to have just this size.
-const bufferBytes = 1<<20 + 4099
+const (
+	// The buffers of each size hold twice as much as those of the one before, and the largest a full page.
+	smallestBytes, sizes = 32 << 10, 6
+	// headBytes are added for a page's head. No other memory is likely to have just such a size.
+	headBytes = 4099
+)
 
-var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+var buffers [sizes]sync.Pool // of their first bytes
+
+func capacity(size int) int { return smallestBytes<<size + headBytes }
 
 // Take returns so many bytes, which may hold anything.
-func Take(size int) []byte {
-	if size < bufferBytes/3 || size > bufferBytes {
-		return make([]byte, size)
+func Take(bytes int) []byte {
+	if bytes < smallestBytes/2 || bytes > capacity(sizes-1) {
+		return make([]byte, bytes)
 	}
-	return buffers.Get().(*[bufferBytes]byte)[:size]
+	size := 0
+	for capacity(size) < bytes {
+		size++
+	}
+	if first, ok := buffers[size].Get().(*byte); ok {
+		return unsafe.Slice(first, capacity(size))[:bytes]
+	}
+	return make([]byte, bytes, capacity(size))
 }
 
 // Give takes back what Take has returned, if nobody uses it any more. Calling it is optional.
 func Give(b []byte) {
-	if cap(b) == bufferBytes {
-		buffers.Put((*[bufferBytes]byte)(b[:bufferBytes]))
+	for size := range buffers {
+		if cap(b) == capacity(size) {
+			buffers[size].Put(unsafe.SliceData(b))
+		}
 	}
 }

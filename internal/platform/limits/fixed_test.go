@@ -11,36 +11,36 @@ import (
 )
 
 // simulated are the packages whose bounds and timeouts belong in this one.
-var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/topics replica replica/catchup replica/consensus replica/queries replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
+var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/topics replica replica/catchup replica/clocks replica/consensus replica/datadir replica/queries replica/transfer statemachine/host statemachine/machine statemachine/registry statemachine/stream " +
 	"statemachine/registry/moves statemachine/registry/moves/schedule statemachine/registry/placement statemachine/registry/record " +
-	"statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/instances statemachine/host/mailbox statemachine/host/record statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
+	"statemachine/host/arrival statemachine/host/departure statemachine/host/budgets statemachine/host/calls statemachine/host/executor statemachine/host/instances statemachine/host/mailbox statemachine/host/modules statemachine/host/programs statemachine/host/record statemachine/host/scheduler statemachine/host/sessions statemachine/host/tickets statemachine/host/timers")
 
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
-	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs sessions.Deferred host.lookupSpace host.migrationSpace host.secretSpace tickets.storedAhead host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
+	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs sessions.Deferred tickets.storedAhead modules.partBytes
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
-		host.shed host.spilledCall host.spilledOutcome host.spillSpace host.deedSpace replica.firstSteadyTime`,
+		host.shed mailbox.SpilledCall mailbox.SpilledOutcome clocks.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations consensus.need consensus.noteWord host.maxFactor host.recordKinds moves.View moves.Advance replica.link replica.onLost replica.due replica.gatherObservations
 		replica.ticksPerSecond replica.propose router.never router.add router.lastSecond router.unrefused transfer.timeFor`,
-	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear replica.maxGateways transfer.maxPageBytes transfer.maxPages transfer.maxInboxFrames transfer.slots transfer.pullersNonce catchup.maxPageBytes catchup.maxPages`,
-	"the size of a buffer":               `host.gatheredTurns host.keptBufferBytes host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead replica.probeBytes`,
+	"a check of what comes from outside": `registry.maxNameBytes registry.lastYear clocks.MaxGateways transfer.maxPageBytes transfer.maxPages transfer.maxInboxFrames transfer.slots transfer.pullersNonce catchup.maxPageBytes catchup.maxPages`,
+	"the size of a buffer":               `host.gatheredTurns host.messageStart machine.foreseenMessages mailbox.sharedMessageBytes mailbox.PartBytes record.minSlots host.prefetchedTurns executor.keptBytes executor.noteBlockBytes router.timerSlots record.maxAhead replica.maxStepsAhead datadir.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported timers.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
-		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.shortestHold router.longDeferral
+		registry.few moves.defaultLimit registry.defaultServiceLimit replica.everySecond datadir.Trouble replica.longApply router.shortestHold router.longDeferral
 		router.SpellLength router.busySpell router.watchTTL router.maxSpells router.maxSpellsShown host.maxRefusedNamed host.namedOverdue`,
 	"a weight in a formula, with no code behind it": `catchup.latencyParts catchup.samplePoints consensus.vitalTimeouts replica.deniedBy replica.fullUse
-		catchup.roundPart catchup.maxRounds catchup.chronicPart catchup.gainPart catchup.worthwhile consensus.spareFollowers consensus.dawdleTicks consensus.lateFactor consensus.alarmSeconds consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.allowanceMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.startBytes host.pairBytes budgets.StepWork host.calleeWork
+		router.pollTolerances catchup.roundPart catchup.maxRounds catchup.chronicPart catchup.gainPart catchup.worthwhile consensus.spareFollowers consensus.dawdleTicks consensus.lateFactor consensus.alarmSeconds consensus.rememberedSeconds consensus.steadyTicks router.cachedEraShare router.idleEraShare consensus.growthTicks replica.allowanceMemory replica.turnsPerRest replica.shortStep host.recordsPerMicrosecond sessions.deferredRecordBytes host.calendarSlack host.leastRepayment host.restForSums host.strandedShare departure.ownWindowShare departure.GentleShare departure.startBytes departure.pairBytes budgets.StepWork host.calleeWork
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
-		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare host.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
+		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare modules.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
 		schedule.hotLoad moves.busySlowdown schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.asMuch transfer.slowFactor transfer.usualStripes transfer.cachingPerKey transfer.cachingPayback replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.retellRatio
 		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.usualIdleTicks replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.RequestBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.firstOverrunShift transfer.catchUpBytesPerSecond replica.guessedSpeed`,
-	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.suspectIntervals transfer.stagedTries transfer.stagedRest host.maxWindows`,
+	"it scales a copy's intervals or window, which seeds draw":  `transfer.advance transfer.staleIntervals transfer.suspectIntervals transfer.stagedTries transfer.stagedRest departure.maxWindows`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIngestBytes`,
-	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes host.ringQueues host.maxLead registry.maxAudience registry.maxOrigins registry.maxUserKeys registry.maxUserKeyBytes registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
+	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes scheduler.RingQueues scheduler.maxLead registry.maxAudience registry.maxOrigins registry.maxUserKeys registry.maxUserKeyBytes registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
 	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.recordBytes instances.hotPlaces instances.tries
 		instances.leftAt instances.nameAt host.drawPeriod host.leastTimers host.leastSteps budgets.instanceWeight tickets.ownedBytes`,

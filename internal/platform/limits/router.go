@@ -90,7 +90,7 @@ type Router struct {
 	OverloadMemory Duration `default:"10s" draw:"10ms.."`
 	// SlowSpell is for how long a queue may grow because calls end more slowly than they have been shown to.
 	SlowSpell Duration `default:"5s" draw:"1ms.."`
-	// PiledCalls is how many calls a gateway must have open before it refuses any for a strained group.
+	// PiledCalls is how many calls a gateway must have open, apart from long polls, before it refuses any for a strained group.
 	PiledCalls Count `default:"2048" draw:"1.."`
 	// SparedCalls is how many calls to quiet services are let in at once, in spite of a strained group's log.
 	SparedCalls Count `default:"20" draw:"1.."`

@@ -41,6 +41,7 @@ type turns struct {
 	helpers     *semaphore.Weighted // of Beside, which get a quarter of the cores
 	collecting  func() bool
 	crowded     func() bool
+	sweeps      sweepWatch
 	stintEndsAt atomic.Int64
 	hurriedTo   atomic.Int64
 	hurried     chan struct{} // wakes the first of those that wait
@@ -233,6 +234,8 @@ func (t *turns) spareClock() time.Duration {
 func (t *turns) compute(lanes int) {
 	if t.cores > fewCores {
 		return
+	} else if t.cores == 1 {
+		t.sweeps.notice()
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

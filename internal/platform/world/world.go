@@ -104,6 +104,13 @@ func Hurry(w World) {
 	}
 }
 
+// Touch has the system find and clear the pages of some fresh memory, mostly in time that nobody else wants. It returns when that is done.
+func Touch(w World, memory []byte) {
+	if w, ok := w.(interface{ Touch([]byte) }); ok {
+		w.Touch(memory)
+	}
+}
+
 // SpareClock times a piece of background work. Where that waits while entries are applied, this clock stands still meanwhile.
 func SpareClock(w World) time.Duration {
 	if w, ok := w.(interface{ SpareClock() time.Duration }); ok {

@@ -143,7 +143,7 @@ func DecodeAnswerCount(content []byte) (answerFrames uint64, ok bool) {
 	return r.Uint(), r.Err() == nil
 }
 
-// A GroupTime is a group's two times, at one moment. A gateway needs them to time an outage: see replica/wall.go.
+// A GroupTime is a group's two times, at one moment. A gateway needs them to time an outage: see replica/clocks/wall.go.
 type GroupTime struct{ Wall, Steady Time }
 
 // Append adds it to a FrameWithCount.

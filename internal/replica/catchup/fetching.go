@@ -66,7 +66,7 @@ func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) 
 	f.pages, f.result.Waited = r.Limits.Pages.Use(), r.heardAt-r.askedAt
 	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
 	if r.lostNonce == r.nonce {
-		f.finish(cmp.Or(r.Store.Rewind(), ErrLost))
+		f.finish(cmp.Or(r.Store.RollBack(), ErrLost))
 		return
 	}
 	f.take(offer, r.heardAt, r.Store.Install)

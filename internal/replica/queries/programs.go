@@ -7,6 +7,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
+	hostprograms "meridian/internal/statemachine/host/programs"
 )
 
 // programs holds one instance of each module that queries have lately used. They are not the host's, so no entry waits for one,
@@ -58,7 +59,7 @@ func (ps *programs) open(p *program, h *host.Host) {
 		ps.loader = ps.cfg.World.NewLane("query modules", world.Background)
 	}
 	ps.loader.Do(func() {
-		template := h.Template(p.hash)
+		template := h.Programs().Template(p.hash)
 		if template == nil && ps.cfg.Cached != nil {
 			template = ps.cfg.Cached(p.hash)
 		}
@@ -74,11 +75,11 @@ func (ps *programs) compile(p *program) {
 	var code []byte
 	ps.cfg.Guard.enter()
 	if h := ps.cfg.State().Host; h != nil {
-		code = h.Code(p.hash)
+		code = h.Modules().Code(p.hash)
 	}
 	ps.cfg.Guard.leave()
 	ps.loader.Do(func() {
-		ps.make(p, func() (sandbox.Program, error) { return host.Compile(p.hash, code, ps.cfg.Load) })
+		ps.make(p, func() (sandbox.Program, error) { return hostprograms.Compile(p.hash, code, ps.cfg.Load) })
 	})
 }
 

@@ -147,7 +147,7 @@ func (s *service) nextClient() (avoid grid.GroupSet, begins bool) {
 func (h *Host) returnExcess() {
 	returned := 0
 	for _, w := range h.shards {
-		for s := range w.turns.all {
+		for s := range w.turns.Listed.All {
 			for ; s.hasExcess() && !h.limits.MaxTurnedBack.Reached(returned); returned++ {
 				h.env.Note("excess call turned back")
 				h.desk().refuse(s.mail.TakeLast(&s.mail.Clients), grid.Busy)

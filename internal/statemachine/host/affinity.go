@@ -1,7 +1,8 @@
 package host
 
 import (
-	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/storage/store"
 )
 
@@ -12,20 +13,20 @@ import (
 // affinity counts the services of each module, in an entry that brings new ones.
 type affinity struct {
 	index    uint64
-	services map[moduleHash]int
+	services map[modules.Hash]int
 }
 
-func (h *Host) hasManyModules() bool { return h.limits.ManyModules.Reached(len(h.residences.byHash)) }
+func (h *Host) hasManyModules() bool { return h.limits.ManyModules.Reached(h.modules.Len()) }
 
 // placeByModule returns a new service's space, which may then be in another shard's part of the store. An arriving one's must not
 // depend on the state, since a replica that is behind fetches its copy ahead of that: see CopyFor.
 func (h *Host) placeByModule(scattered store.SpaceID, module []byte) store.SpaceID {
-	if len(module) != len(moduleHash{}) || !h.hasManyModules() {
+	if len(module) != len(modules.Hash{}) || !h.hasManyModules() {
 		return scattered
 	}
-	a, hash := &h.affinity, moduleHash(module)
+	a, hash := &h.affinity, modules.Hash(module)
 	if a.services == nil || a.index != h.env.Index {
-		*a = affinity{h.env.Index, map[moduleHash]int{}}
+		*a = affinity{h.env.Index, map[modules.Hash]int{}}
 		for s := range h.services {
 			if !s.deleted {
 				a.services[s.module]++
@@ -35,12 +36,5 @@ func (h *Host) placeByModule(scattered store.SpaceID, module []byte) store.Space
 	if a.services[hash]++; h.limits.ServicesTogether.Exceeded(a.services[hash]) {
 		return scattered
 	}
-	return withoutPart(scattered).In(1 + int(moduleID(hash)%(store.Parts-1)))
-}
-
-func withoutPart(sp store.SpaceID) store.SpaceID { return sp - store.SpaceID(0).In(sp.Part()) }
-
-// arrivedBy reports whether a move has brought a space.
-func arrivedBy(sp store.SpaceID, move grid.MoveID) bool {
-	return withoutPart(sp) == withoutPart(arrivedSpace(move))
+	return keyspace.InPart(scattered, 1+int(modules.ID(hash)%(store.Parts-1)))
 }

@@ -44,7 +44,7 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 	}
 	awaited := map[grid.ServiceID]int{}
 	for id, parked := range h.parked {
-		awaited[id] = len(parked.messages)
+		awaited[id] = len(parked.Messages)
 	}
 	for c, messages := range h.unproven.claims {
 		awaited[c.from] += messages
@@ -54,7 +54,7 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 	}
 	for s := range h.services {
 		switch {
-		case s.retries.Len() > 0 && !h.disk.usage().Allows(diskspace.Write):
+		case s.retries.Len() > 0 && !h.disk.Usage().Allows(diskspace.Write):
 			add(s.id, control.BlockedService_DISK_FULL, s.retries.Len())
 		case s.meter.fuel > 0:
 		case s.frozen():

@@ -101,7 +101,7 @@ func (s *service) slow() bool { return s.shard.env.Now < s.slowUntil || s.suspec
 
 // chooseSlowShard returns the one shard that may run slow services in the next round, if any may. They take turns at that.
 func (h *Host) chooseSlowShard() *shard {
-	for i := 1; i <= len(h.shards) && (h.overrun == 0 || h.tenants.oneIsBehind()); i++ {
+	for i := 1; i <= len(h.shards) && (h.overrun == 0 || h.scheduler.OneIsBehind()); i++ {
 		next := (h.lastSlowShard + i) % len(h.shards)
 		if w := h.shards[next]; (h.env.Now < w.slowUntil || w.suspects > 0) && w.hasSlowService() {
 			h.lastSlowShard = next
@@ -112,7 +112,7 @@ func (h *Host) chooseSlowShard() *shard {
 }
 
 func (w *shard) hasSlowService() bool {
-	for s := range rings(w.plan).all {
+	for s := range w.turns.Plan.All {
 		if s.slow() {
 			return true
 		}
@@ -210,7 +210,7 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	h.env.Note("overtime")
 	s := h.rows[id].service
 	s.debt, s.unlogged = max(s.debt, 0)+fuel(over), holdUp{}
-	h.tenants.serve(s.tenant, fuel(over), 0)
+	h.scheduler.Charge(&s.tenant.Tenant, fuel(over), 0)
 	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
 	// this gets a share of the time that falls as its steps get longer. A sum of many counts as one long step only up to a

@@ -43,7 +43,7 @@ func (g *bench) drain(look func()) {
 		}
 		busy = false
 		for _, w := range g.host.shards {
-			busy = busy || w.turns.len() > 0
+			busy = busy || w.turns.Listed.Len() > 0
 		}
 	}
 }
@@ -337,9 +337,9 @@ func (p heavyProgram) Bytes() (own, shared int) { return p.bytes, 0 }
 func (p heavyProgram) Close()                   { p.held.add(-p.bytes) }
 
 func TestInstancesStayWithinTheirMemoryAndLargeOnesGoFirst(t *testing.T) {
-	const large, modules = 2 * sandbox.MaxMemory, 30
+	const large, hogs = 2 * sandbox.MaxMemory, 30
 	g, held, smallLoads := newBench(t), new(heldMemory), 0
-	g.host.programs.load = func(code []byte) (sandbox.Program, error) {
+	g.compile = func(code []byte) (sandbox.Program, error) {
 		p := heavyProgram{g, large, held}
 		if string(code) == "code" {
 			p.bytes, smallLoads = 1<<20, smallLoads+1
@@ -354,20 +354,20 @@ func TestInstancesStayWithinTheirMemoryAndLargeOnesGoFirst(t *testing.T) {
 		}
 		all.Wait()
 	}})
-	for id := range uint32(modules) {
+	for id := range uint32(hogs) {
 		code := fmt.Append(nil, id)
 		hash := sha256.Sum256(code)
-		g.host.onModule(&control.Module{Hash: hash[:], Code: code})
+		g.host.modules.Add(&control.Module{Hash: hash[:], Code: code}, g.host.lastUses)
 		g.rows(&control.Row{Service: 10 + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
 	}
 	for n := range uint64(5) {
 		calls := [][]byte{call(a, n+1, n, "set")}
-		for id := range grid.ServiceID(modules) {
+		for id := range grid.ServiceID(hogs) {
 			calls = append(calls, call(10+id, n+1, n, "set"))
 		}
 		g.stream(1, calls...)
 	}
-	g.expect(fmt.Sprint(len(g.ran), smallLoads), fmt.Sprint(5*(modules+1), 1))
+	g.expect(fmt.Sprint(len(g.ran), smallLoads), fmt.Sprint(5*(hogs+1), 1))
 	g.atMost("bytes of instances", held.most, defaults.Host.ProgramBytes.Get()+large)
 }
 

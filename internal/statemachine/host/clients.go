@@ -120,7 +120,7 @@ func (w *shard) answerToAttempt(s *service, c *grid.ClientCall, status grid.Stat
 // announceDeparture tells the gateways where a service has gone, if it has put off replies or has had clients' calls copied. A gateway
 // that only waits for one of those is not turned away, and so would not notice trouble at the new owner.
 func (h *Host) announceDeparture(s *service) {
-	if s.tickets.Len() > 0 || slices.ContainsFunc(s.leaving.copied.messages, isClientCall) {
+	if s.tickets.Len() > 0 || slices.ContainsFunc(s.leaving.Copied.Messages, isClientCall) {
 		h.desk().tell(grid.EveryGateway, &grid.Answer{Service: s.id, Status: grid.Moved, Route: h.rows[s.id].Route})
 	}
 }
@@ -164,7 +164,7 @@ func (w *shard) answer(s *service, gateway uint16, id sessions.CallID, o *sessio
 // concludeClient saves a call's outcome and answers it, or saves that it is deferred.
 func (w *shard) concludeClient(s *service, to *tickets.Asker, status grid.Status, body []byte) {
 	o := sessions.Outcome{Status: status, Route: w.host.rows[s.id].Route, Stamp: to.Stamp, Body: body}
-	if s.sessions.Conclude(to.Call(), &o, s.mirrored() != nil); status != sessions.Deferred {
+	if s.sessions.Conclude(to.Call(), &o, s.mirrored()); status != sessions.Deferred {
 		w.answer(s, to.Gateway, to.Call(), &o)
 	}
 }

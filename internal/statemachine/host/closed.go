@@ -31,22 +31,12 @@ func (h *Host) fates(q *control.FateQuestion) []control.Fate {
 			fates[i] = control.Fate_FATE_RAN
 		case waiting[call]:
 			fates[i] = control.Fate_FATE_WAITING
-		case h.awaitsCopies(r.service) || r.service.sessions.MayHaveForgotten(call, grid.Time(c.FirstSent)): // as after a revival
+		case h.arrivals.AwaitsHeld(r.service.space) || r.service.sessions.MayHaveForgotten(call, grid.Time(c.FirstSent)): // as after a revival
 		case !r.access.admitsCaller(c.Caller):
 			fates[i] = control.Fate_FATE_SHUT_OUT
 		}
 	}
 	return fates
-}
-
-// awaitsCopies reports whether the group that a service has come from may still have attempts that it has let in.
-func (h *Host) awaitsCopies(s *service) bool {
-	for move := range h.heldCopies {
-		if arrivedBy(s.space, move) {
-			return true
-		}
-	}
-	return false
 }
 
 // waitingClients returns the calls that have an attempt in the mailbox.

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -41,10 +42,11 @@ func TestAClosedServiceGivesTheOutcomesOfEarlierCallsAndRunsNoNewOne(t *testing.
 
 	s := g.host.rows[10].service // as if it had just arrived, from a group that is down (L1101)
 	own := s.space
-	s.space, g.host.heldCopies[7] = arrivedSpace(7), &heldCopies{source: 1}
+	s.space = keyspace.Arrived(7)
+	g.awaitHeld(7, 1)
 	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")
 	s.space = own
-	delete(g.host.heldCopies, 7)
+	g.host.endCopiesFrom(1)
 
 	s.standIn = true // as if it had lost its records
 	g.expect(fates(), "[FATE_RAN FATE_UNSURE FATE_WAITING]")

@@ -8,16 +8,14 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/storage/store"
+	"meridian/internal/statemachine/host/keyspace"
 )
 
 // A group knows which groups have had each service, so that it can tell who may speak for one (unproven.go). The registry's rows
 // say so. But a service that has just moved may call a group that is cut off from the registry. So each commit also brings the
 // new owner a deed: the registry's signature that it has had the service. It keeps that for good, and shows it when asked.
 
-const deedSpace store.SpaceID = 370
-
-// The first byte of a key in deedSpace.
+// The first byte of a key in keyspace.Deeds.
 const (
 	registryKeyTag = "k"
 	successionsTag = "s"
@@ -56,14 +54,14 @@ func (h *Host) noteOwners(id grid.ServiceID, groups ...uint32) {
 	for _, group := range owners {
 		h.value = wire.Uint(h.value, group)
 	}
-	h.env.Store.Set(deedSpace, deedSpaceKey(ownersTag, id), h.value)
+	h.env.Store.Set(keyspace.Deeds, deedSpaceKey(ownersTag, id), h.value)
 }
 
 // noteDeed takes those parts of a row.
 func (h *Host) noteDeed(change *control.Row) {
 	id := grid.ServiceID(change.Service)
 	if h.noteOwners(id, change.Owners...); len(change.Deed) > 0 {
-		h.env.Store.Set(deedSpace, deedSpaceKey(deedTag, id), change.Deed)
+		h.env.Store.Set(keyspace.Deeds, deedSpaceKey(deedTag, id), change.Deed)
 	}
 }
 
@@ -73,22 +71,22 @@ func (h *Host) onOwners(m *control.Owners) {
 	}
 	if len(m.Key) == ed25519.PublicKeySize {
 		h.deeds.key = slices.Clone(m.Key)
-		h.env.Store.Set(deedSpace, []byte(registryKeyTag), m.Key)
+		h.env.Store.Set(keyspace.Deeds, []byte(registryKeyTag), m.Key)
 	}
 	if len(m.Successions) > 0 {
 		h.value = h.value[:0]
 		for _, s := range m.Successions {
 			h.value = wire.Bytes(wire.Bytes(h.value, s.Key), s.Signature)
 		}
-		h.env.Store.Set(deedSpace, []byte(successionsTag), h.value)
+		h.env.Store.Set(keyspace.Deeds, []byte(successionsTag), h.value)
 	}
 }
 
 // showDeed answers a group that has asked. There is no deed for the group that a service was deployed on: any row names that.
 func (h *Host) showDeed(to grid.GroupID, id grid.ServiceID) {
-	if signature, ok := h.env.Store.Get(deedSpace, deedSpaceKey(deedTag, id)); ok {
+	if signature, ok := h.env.Store.Get(keyspace.Deeds, deedSpaceKey(deedTag, id)); ok {
 		deed := &control.Deed{Service: uint32(id), Signature: slices.Clone(signature)}
-		successions, _ := h.env.Store.Get(deedSpace, []byte(successionsTag))
+		successions, _ := h.env.Store.Get(keyspace.Deeds, []byte(successionsTag))
 		for r := wire.Read(slices.Clone(successions)); r.More(); {
 			deed.Successions = append(deed.Successions, &control.Succession{Key: r.Bytes(), Signature: r.Bytes()})
 		}
@@ -126,7 +124,7 @@ func (h *Host) onDeed(from grid.GroupID, m *control.Deed) {
 }
 
 func (h *Host) scanDeedSpace(tag string, visit func(key, value []byte)) {
-	h.env.Store.Scan(deedSpace, []byte(tag), []byte{tag[0] + 1}, func(key, value []byte) bool {
+	h.env.Store.Scan(keyspace.Deeds, []byte(tag), []byte{tag[0] + 1}, func(key, value []byte) bool {
 		visit(key, value)
 		return true
 	})

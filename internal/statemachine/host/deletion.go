@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/layout"
 	"meridian/internal/storage/diskspace"
@@ -46,7 +47,7 @@ func (h *Host) bury(s *service) {
 
 // beginDeletion claims the space for the copy. It is called between rounds, since shards would all count on the same.
 func (h *Host) beginDeletion(s *service) {
-	s.enlistIn(&s.ring().busy)
+	s.enlistIn(&s.ring().Busy)
 	if s.unsaved = true; !s.shard.mayBury(s) {
 		h.env.Note("burial put off")
 		s.sweepAt = s.clock
@@ -54,7 +55,7 @@ func (h *Host) beginDeletion(s *service) {
 	}
 	s.deletion = &deletion{from: []byte{record.TagRetained}, strips: !s.shard.retainedFit(s)}
 	if !s.deletion.strips {
-		h.disk.written += s.LargeBytes + s.retainedBytes
+		h.disk.Written += s.LargeBytes + s.retainedBytes
 	}
 	s.save()         // the records are copied from the store
 	s.unsaved = true // the entry at hand may yet change the head
@@ -66,11 +67,11 @@ func (w *shard) mayBury(s *service) bool {
 }
 
 func (w *shard) largeFit(s *service) bool {
-	return s.LargeBytes == 0 || w.host.disk.usage().Spare(diskspace.LargeReply)-w.ledger.Written >= s.SavedBytes
+	return s.LargeBytes == 0 || w.host.disk.Usage().Spare(diskspace.LargeReply)-w.ledger.Written >= s.SavedBytes
 }
 
 func (w *shard) retainedFit(s *service) bool {
-	return s.retainedBytes == 0 || w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.ledger.Written >= s.SavedBytes+s.retainedBytes
+	return s.retainedBytes == 0 || w.host.disk.Usage().Spare(diskspace.SmallOutcome)-w.ledger.Written >= s.SavedBytes+s.retainedBytes
 }
 
 // retryDeletion is part of a sweep, and returns when it wants the next.
@@ -126,7 +127,7 @@ func (w *shard) buryPage(s *service) {
 	for r := wire.Read(page); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
 		if b.sum = b.sum.Plus(store.SumOf(key, value)); !b.strips {
-			w.store.Insert(deletedSpace(s), key, value)
+			w.store.Insert(keyspace.Deleted(s.id, s.space), key, value)
 		}
 	}
 	if !b.strips {
@@ -141,7 +142,7 @@ func (w *shard) buryPage(s *service) {
 		w.stripped, s.stripped = append(w.stripped, s.space), true
 	} else {
 		w.freed = append(w.freed, s.space)
-		s.space, s.storedHead, s.buried = deletedSpace(s), store.Sum{}, true
+		s.space, s.storedHead, s.buried = keyspace.Deleted(s.id, s.space), store.Sum{}, true
 	}
 	s.sum, s.data, s.deletion = b.sum.Plus(s.storedHead), store.Sum{}, nil
 	s.timers.Clear()

@@ -69,7 +69,7 @@ func TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace(t *testing.T) {
 	g.grant(diskspace.SmallOutcome, 3<<20)
 	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
 	g.drain(nil)
-	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
+	g.expect(g.host.disk.Usage().Allows(diskspace.SmallOutcome), "true")
 	second := g.host.rows[b].service
 	g.expect(fmt.Sprint(g.host.rows[a].service.buried, second.buried, second.stripped, second.retainedBytes > 2e6), "true false true true")
 	g.expectRetained(2000)
@@ -97,7 +97,7 @@ func TestDeletedServicesWithLargeRepliesDoNotCountOnTheSameSpace(t *testing.T) {
 					buried++
 				}
 			}
-			g.expect(fmt.Sprint(buried, g.host.disk.usage().Allows(diskspace.LargeReply)), want)
+			g.expect(fmt.Sprint(buried, g.host.disk.Usage().Allows(diskspace.LargeReply)), want)
 			spare = 0
 		}
 	}

@@ -2,13 +2,16 @@ package host
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/departure"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -37,9 +40,15 @@ func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
 		g.clientOf(a, 1, n+2, nil)
 		g.clientOf(b, 1, n+2, nil)
 	}
-	backlog := func() int64 { return g.host.departures[1].mirror.backlog() + g.host.departures[2].mirror.backlog() }
+	backlog := func() (bytes int64) {
+		for _, move := range []uint64{1, 2} {
+			m := g.savedDeparture(move).Mirror
+			bytes += m.StoredBytes + int64(len(m.Open))
+		}
+		return bytes
+	}
 	before := backlog()
-	if first := g.host.firstCredit(); before < first || before > first*3/2 {
+	if first := int64(defaults.Move.CreditWindows.Get() * defaults.Move.WindowBytes.Get()); before < first || before > first*3/2 {
 		t.Fatalf("they have written %d MiB", before>>20)
 	}
 	g.restart()
@@ -52,14 +61,14 @@ func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
 }
 
 func TestOnlyAShortBacklogIsSentGently(t *testing.T) {
-	gentle := defaults.Move.DrainBytesPerMs.Get() / gentleShare
+	gentle := defaults.Move.DrainBytesPerMs.Get() / departure.GentleShare
 	for mebibytes, hurried := range map[uint64]bool{4: false, 28: true} {
 		g := withWritersLeaving(t, a)
 		for n := range mebibytes {
 			g.clientOf(a, 1, n+2, nil)
 		}
 		g.ready(a, control.Ready_COPIED)
-		if rate := g.host.drainRate(); rate < gentle || (rate > gentle) != hurried || g.host.departures[1].slowed {
+		if rate := g.host.departures.DrainRate(); rate < gentle || (rate > gentle) != hurried || g.savedDeparture(1).Slowed {
 			t.Errorf("a backlog of %d MiB is sent at %d bytes in each millisecond", mebibytes, rate)
 		}
 	}
@@ -82,7 +91,7 @@ func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *test
 		if s.mail.Services.Len() == 0 {
 			t.Fatal("it is not frozen while it has calls")
 		}
-		reports, sending := streams.Mark(grid.Registry), s.leaving.mirror.hasFull()
+		reports, sending := streams.Mark(grid.Registry), g.savedDeparture(1).Mirror.StoredBytes > 0
 		g.now = g.now.Add(defaults.Move.ReportInterval.Get())
 		g.apply(machine.Inputs{}.Ack(1, streams.Mark(1)))
 		if sending && streams.Mark(grid.Registry) == reports {
@@ -95,7 +104,7 @@ func TestRecordsAreMirroredOnceForAllTheTimeInWhichNothingCanBeSent(t *testing.T
 	g := withWritersLeaving(t, a)
 	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(nil) }
 	heads := func() (n int) {
-		_ = store.EachChange(g.host.departures[1].mirror.open, func(key, _ []byte, _ bool) error {
+		_ = store.EachChange(g.savedDeparture(1).Mirror.Open, func(key, _ []byte, _ bool) error {
 			if key[0] == record.TagHead {
 				n++
 			}
@@ -113,4 +122,21 @@ func TestRecordsAreMirroredOnceForAllTheTimeInWhichNothingCanBeSent(t *testing.T
 	g.expect(heads(), "1")
 	g.clientOf(a, 1, 52, nil)
 	g.expect(heads(), "2")
+}
+
+// departure returns nil if no service is leaving by that move.
+func (g *bench) departure(move grid.MoveID) *departure.Departure {
+	for s := range g.host.services {
+		if s.leaving != nil && s.leaving.Move == move {
+			return s.leaving
+		}
+	}
+	return nil
+}
+
+// savedDeparture returns what a checkpoint would hold of a move, which is all of it.
+func (g *bench) savedDeparture(move uint64) *layout.Departure {
+	var saved layout.Host
+	g.host.departures.Save(&saved)
+	return saved.Departures[slices.IndexFunc(saved.Departures, func(d *layout.Departure) bool { return d.Move == move })]
 }

@@ -26,13 +26,13 @@ func TestServicesRunUntilTheRegistryAnswersAndAreThenSealedTogether(t *testing.T
 	g.wait(time.Second)
 	g.restart()
 	g.clientOf(a, 1, 1, nil)
-	g.expect([]any{len(g.answers), g.host.WantsToFreeze()}, "[1 true]")
+	g.expect([]any{len(g.answers), g.host.departures.WantsToFreeze()}, "[1 true]")
 	g.observations.MayFreeze = true
 	g.wait(time.Second)
-	for _, d := range g.host.departures {
-		g.expect(d.state == movestate.Sealed, "true")
+	for move := range grid.MoveID(2) {
+		g.expect(g.departure(move+1).State == movestate.Sealed, "true")
 	}
-	g.expect([]any{len(g.host.departures), g.host.WantsToFreeze()}, "[2 false]")
+	g.expect([]any{g.host.departures.Len(), g.host.departures.WantsToFreeze()}, "[2 false]")
 }
 
 // A replica that has no copy yet may drop any batch, and then fetches up to the next index. Once the source is gone, nobody has a later one than the seal's.
@@ -64,13 +64,14 @@ func TestAnswersFromTheRegistryKeepNoCallFromRunning(t *testing.T) {
 // A backup of an earlier release may hold one.
 func TestAServiceThatWasSavedFrozenIsSealedWithTheNextAnswer(t *testing.T) {
 	g := withVerified(t, a)
-	g.host.freeze(g.host.departures[1])
+	g.departure(1).State.Enter(movestate.Frozen)
+	g.departure(1).Service.Freeze()
 	g.restart()
 	g.wait(time.Second)
-	g.expect([]bool{g.host.departures[1].state == movestate.Frozen, g.host.WantsToFreeze()}, "[true true]")
+	g.expect([]bool{g.departure(1).State == movestate.Frozen, g.host.departures.WantsToFreeze()}, "[true true]")
 	g.observations.MayFreeze = true
 	g.wait(time.Second)
-	g.expect(g.host.departures[1].state == movestate.Sealed, "true")
+	g.expect(g.departure(1).State == movestate.Sealed, "true")
 }
 
 func TestFurtherMovesThroughTheLogAreNoNewsToTheReplicas(t *testing.T) {

@@ -3,6 +3,7 @@ package host
 import (
 	"meridian/internal/platform/prefetch"
 	"meridian/internal/statemachine/host/fifo"
+	"meridian/internal/statemachine/host/modules"
 )
 
 // gatheredTurns is how many services at the front of a queue may change places.
@@ -13,16 +14,16 @@ const gatheredTurns = 128
 // whose services are woken all the time could otherwise stay there. So every service still gets to the front.
 func gatherByModule(q *fifo.Queue[*service]) {
 	var services [gatheredTurns]*service
-	var modules [gatheredTurns]uint64
+	var ids [gatheredTurns]uint64
 	n, placed := min(q.Len(), gatheredTurns), 0
 	for i := range n {
 		services[i] = *q.At(i)
 		prefetch.Value(&services[i].module[0])
 	}
 	for i := range n {
-		modules[i] = moduleID(services[i].module)
+		ids[i] = modules.ID(services[i].module)
 	}
-	for placed < n && modules[placed] == modules[0] {
+	for placed < n && ids[placed] == ids[0] {
 		placed++
 	}
 	for first := placed; placed < n; first++ {
@@ -30,7 +31,7 @@ func gatherByModule(q *fifo.Queue[*service]) {
 			continue
 		}
 		for i := first; i < n; i++ {
-			if modules[i] == modules[first] {
+			if ids[i] == ids[first] {
 				*q.At(placed), services[i] = services[i], nil
 				placed++
 			}

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"meridian/internal/statemachine/host/fifo"
+	"meridian/internal/statemachine/host/modules"
 )
 
-func pushModules(q *fifo.Queue[*service], modules string) {
-	for _, name := range []byte(modules) {
-		q.Push(&service{head: head{module: moduleHash{name}}})
+func pushModules(q *fifo.Queue[*service], names string) {
+	for _, name := range []byte(names) {
+		q.Push(&service{head: head{module: modules.Hash{name}}})
 	}
 }
 

@@ -9,7 +9,9 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/arrival"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -45,7 +47,7 @@ func TestAnAbortPutsTheOriginalsBackInTheirOrder(t *testing.T) {
 	g := withFrozen(t)
 	g.stream(2, call(a, 1, 0, "set"), call(a, 2, 0, "set")) // neither names the other, so only the mailbox orders them
 	g.restart()
-	g.expect(len(g.host.departures[1].copied.messages), "2")
+	g.expect(len(g.departure(1).Copied.Messages), "2")
 	abort := (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode()
 	g.numbers[2]++
 	g.numbers[grid.Registry]++
@@ -77,7 +79,7 @@ func TestADestinationKeepsCopiesThroughARestartAndAnswersNoneAfterAnAbort(t *tes
 	g.expect(g.host.waitingPool().Used == mailbox.Charge(attempt), "true")
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode())
 	g.stream(1, held)
-	g.expect([]any{g.host.waitingPool().Used, len(g.answers), g.host.ExpectsCopies()}, "[0 0 false]")
+	g.expect([]any{g.host.waitingPool().Used, len(g.answers), g.host.arrivals.ExpectsCopies()}, "[0 0 false]")
 }
 
 var closedToAll = &control.Access{Tenant: "acme"}
@@ -123,8 +125,13 @@ func TestAClosedServicesCallsAreCopiedBeforeItsBacklog(t *testing.T) {
 	}
 	g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Attempt: 1, Number: 1, FirstSent: g.now, Body: make([]byte, 1000)}).Append(nil))
 	g.host.tenants.setAccess(&g.host.rows[a], closedToAll)
-	g.expect(g.host.wouldStrandCalls(s), "false")
+	g.expect(defaults.Move.HeldCopyBytes.Exceeded(leaver{s}.ShutOutBytes()), "false")
 	g.wait(0)
 	g.rows(&control.Row{Service: uint32(a), Owner: 1, Epoch: 2, Move: 1})
 	g.expect(g.attemptsTold(grid.Moved), "[0]")
+}
+
+// awaitHeld puts the group where it is after a move's commit, while the source has yet to send its last copy.
+func (g *bench) awaitHeld(move uint64, source uint32) {
+	g.host.loadArrivals(&layout.Host{HeldCopies: []*layout.HeldCopies{{Move: move, Source: source}}}, nil, arrival.Aside{})
 }

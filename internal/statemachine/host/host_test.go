@@ -46,6 +46,7 @@ type bench struct {
 	sent         []grid.Message
 	toRegistry   []*control.Message
 	toGroups     []*control.Message
+	compile      func(code []byte) (sandbox.Program, error) // until the next restart
 }
 
 const a, b, far grid.ServiceID = 1, 2, 3
@@ -68,7 +69,8 @@ func newBench(t testing.TB) *bench {
 func (g *bench) open() {
 	var err error
 	g.machine, err = machine.Open(0, g.store, &defaults.Shared, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
-		g.host, err = Load(env, saved, func([]byte) (sandbox.Program, error) { return g, nil })
+		g.compile = func([]byte) (sandbox.Program, error) { return g, nil }
+		g.host, err = Load(env, saved, func(code []byte) (sandbox.Program, error) { return g.compile(code) })
 		return g.host, err
 	})
 	if err != nil {

@@ -34,15 +34,15 @@ func TestAServiceThatComesThroughTheLogIsCheckedInItAndIsPartOfTheState(t *testi
 	g.expectInLog(1, far, nil)
 	first := pairSum("Da", "3").Plus(pairSum("Db", "2"))
 	g.stream(1, batchOf(8, first, "Da", "1", "Db", "2", "Da", "3"))
-	g.expect(g.host.arrivals[1].state == movestate.Verifying, "true") // the source's entry may have more
+	g.expect(g.host.arrivals.All()[1].State == movestate.Verifying, "true") // the source's entry may have more
 	g.restart()
 	g.stream(1, batchOf(9, pairSum("Da", "4").Minus(first), "Da", "4", "Db", "", "Dc", ""))
 	g.restart()
-	arrived, tasks := g.host.arrivals[1], g.host.Tasks()
-	g.expect([]any{arrived.state == movestate.AwaitingSeal, arrived.service.sum == pairSum("Da", "4")}, "[true true]")
-	g.expect([]int{len(tasks.Copies), len(tasks.Checks), len(tasks.Lacking), len(g.host.TakeClaims())}, "[0 0 0 0]")
-	progress, err := g.host.env.Store.Arrived(arrived.service.space)
-	g.expect([]any{progress.Done, err, g.host.Totals()[0] == store.Total{Space: arrived.service.space, Sum: arrived.service.sum}}, "[false <nil> true]")
+	arrived, tasks := g.host.arrivals.All()[1], g.host.Tasks()
+	g.expect([]any{arrived.State == movestate.AwaitingSeal, g.host.Totals()[0].Sum == pairSum("Da", "4")}, "[true true]")
+	g.expect([]int{len(tasks.Copies), len(tasks.Checks), len(tasks.Lacking), len(g.host.arrivals.TakeClaims())}, "[0 0 0 0]")
+	progress, err := g.host.env.Store.Arrived(arrived.Space)
+	g.expect([]any{progress.Done, err, g.host.Totals()[0] == store.Total{Space: arrived.Space, Sum: pairSum("Da", "4")}}, "[false <nil> true]")
 }
 
 func TestPairsThatDoNotAddUpEndAMoveThroughTheLog(t *testing.T) {
@@ -58,7 +58,7 @@ func TestPairsThatDoNotAddUpEndAMoveThroughTheLog(t *testing.T) {
 			g := newBench(t)
 			g.expectInLog(1, far, nil)
 			g.stream(1, batch, seal)
-			g.expect(g.host.arrivals[1].state == movestate.Refused, "true")
+			g.expect(g.host.arrivals.All()[1].State == movestate.Refused, "true")
 		})
 	}
 }
@@ -66,15 +66,15 @@ func TestPairsThatDoNotAddUpEndAMoveThroughTheLog(t *testing.T) {
 func TestASmallServiceIsNotFrozenBeforeItsDestinationHasLoadedItsModule(t *testing.T) {
 	g := newBench(t)
 	hash := g.withOwnModule(10)
-	g.host.onModuleBudget(1)
+	g.host.modules.SetBudget(1, g.host.lastUses)
 	g.observations = nil
 	g.expectInLog(1, far, hash)
 	g.stream(1, batchOf(9, store.Sum{}))
-	g.expect(g.host.arrivals[1].state == movestate.Verifying, "true")
+	g.expect(g.host.arrivals.All()[1].State == movestate.Verifying, "true")
 	g.wait(time.Second)
 	g.finishLoading()
 	g.stream(1, batchOf(10, store.Sum{}))
-	g.expect(g.host.arrivals[1].state == movestate.AwaitingSeal, "true")
+	g.expect(g.host.arrivals.All()[1].State == movestate.AwaitingSeal, "true")
 }
 
 func TestASmallServiceWhoseOrderNamesARateIsCopied(t *testing.T) {
@@ -85,7 +85,7 @@ func TestASmallServiceWhoseOrderNamesARateIsCopied(t *testing.T) {
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: begin}}).Encode())
 		g.restart()
 		g.ready(a, control.Ready_NEAR)
-		g.expect(g.host.departures[1].offer.wentInLog() != throttled, "true")
+		g.expect((len(g.host.departures.Offered()) == 0) != throttled, "true")
 	}
 }
 
@@ -107,10 +107,9 @@ func TestAnEntryWithASealRunsNoHandlersUnlessOneHasJustBeenSpared(t *testing.T) 
 // L2500. One twin writes a checkpoint just before it is asked to start a mirror, while another service crowds the stream.
 func TestTwinsAgreeOnWhetherAServiceGoesThroughTheLog(t *testing.T) {
 	play := func(smallBytes int64, checkpoint bool) (g *bench) {
-		g, moves := newBench(t), defaults.Move
-		moves.SmallBytes.Set(smallBytes)
-		moves.WindowBytes.Set(8)
-		g.host.sourceEnd.limits = &moves
+		g = newBench(t)
+		lower(t, &defaults.Move.SmallBytes, smallBytes)
+		lower(t, &defaults.Move.WindowBytes, 8)
 		for _, id := range []grid.ServiceID{b, a} {
 			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: uint64(id), Service: uint32(id), Destination: 1}}}).Encode())
 		}
@@ -121,9 +120,9 @@ func TestTwinsAgreeOnWhetherAServiceGoesThroughTheLog(t *testing.T) {
 		g.ready(a, control.Ready_NEAR)
 		return g
 	}
-	weight := play(1, true).host.rows[a].service.weight()
+	weight := play(1, true).departure(1).Weight()
 	for smallBytes, want := range map[int64]movestate.Source{weight - 1: movestate.Mirroring, weight: movestate.Near} {
 		saved, unsaved := play(smallBytes, true), play(smallBytes, false)
-		saved.expect([]bool{saved.host.departures[1].state == want, saved.machine.StateHash() == unsaved.machine.StateHash()}, "[true true]")
+		saved.expect([]bool{saved.departure(1).State == want, saved.machine.StateHash() == unsaved.machine.StateHash()}, "[true true]")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
@@ -64,7 +65,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
 		Version: h.routes.Version, Busy: h.meters.busy, LogBytesPerSecond: int64(h.meters.log), Stuck: h.stuck(q.Tenant), Blocked: h.blocked.longest(),
-		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
+		Leaving: uint32(h.departures.Len()), Arriving: uint32(len(h.arrivals.All())), OldCopies: uint32(len(h.departures.OldCopies())),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		OverdueReplies: h.describeOverdue(grid.Time(q.SteadyTime), q.Tenant),
 		Refusals:       h.meters.refusals, Refused: h.meters.refused,
@@ -75,18 +76,16 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Rejects += w.rejects
 	}
 	for _, parked := range h.parked {
-		load.Waiting += int64(len(parked.messages))
+		load.Waiting += int64(len(parked.Messages))
 	}
 	load.Waiting += int64(len(h.doubts.all) + len(h.unproven.messages))
 	for _, o := range h.overflows {
 		load.Waiting += int64(o.next - o.first)
 	}
-	for _, c := range h.heldCopies {
-		load.Waiting += int64(len(c.waiting.messages))
-	}
-	if h.disk.reserve > 0 {
-		load.SpareDiskBytes = new(h.disk.usage().Spare(diskspace.Growth))
-		load.UnstageableDiskBytes = load.GetSpareDiskBytes() - h.disk.usage().Spare(diskspace.KeptLog)
+	load.Waiting += int64(h.arrivals.HeldMessages())
+	if h.disk.Reserve > 0 {
+		load.SpareDiskBytes = new(h.disk.Usage().Spare(diskspace.Growth))
+		load.UnstageableDiskBytes = load.GetSpareDiskBytes() - h.disk.Usage().Spare(diskspace.KeptLog)
 	}
 	var listed []*service
 	for s := range h.services {
@@ -127,7 +126,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Fuel: s.meter.pastFuel + s.meter.fuel, Calls: s.meter.pastCalls + s.meter.calls,
 			ReceivedBytes: s.meter.pastReceived + s.meter.received, LogBytesPerSecond: int64(s.meter.log), Price: s.meter.gauge.Price(),
-			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.busy, Module: moduleID(s.module),
+			Service: uint32(s.id), Address: h.rows[s.id].Address, Busy: s.meter.busy, Module: modules.ID(s.module),
 			CallsPerSecond: s.meter.callsPerSecond(), Bytes: s.heldBytes(), Waiting: s.waiting(),
 			WaitingBytes: int64(s.mail.Bytes()), RecordBytes: int64(s.account.Total()), WaitNanos: int64(s.expectedWait()), Instances: s.hotInstances(),
 		})
@@ -159,7 +158,7 @@ func (s *service) expectedWait() time.Duration {
 func (s *service) waiting() int64 {
 	n := s.mail.Waiting()
 	if s.leaving != nil {
-		n += len(s.leaving.copied.messages)
+		n += len(s.leaving.Copied.Messages)
 	}
 	return int64(n)
 }

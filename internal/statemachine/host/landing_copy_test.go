@@ -13,6 +13,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -44,7 +45,7 @@ func TestACopyThatIsOpenedAsItLandsHasAllItsRecords(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			seal := source.host.describe(moved.sum)
+			seal := source.seal(moved.sum)
 
 			disk := &slowUnlink{FS: vfs.NewMem()}
 			s, err := store.Open(disk, "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20})
@@ -60,7 +61,7 @@ func TestACopyThatIsOpenedAsItLandsHasAllItsRecords(t *testing.T) {
 			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{Move: move, Service: 1, Source: 1}}}).Encode())
 			g.stream(1, (&control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: move, Start: seal}}}).Encode())
 			// Any scan in the same part of the store will do: a neighbour's, another copy's, or those of a restart.
-			s.Scan(store.SpaceID(99).In(arrivedSpace(move).Part()), nil, nil, func(_, _ []byte) bool { return false })
+			s.Scan(store.SpaceID(99).In(keyspace.Arrived(move).Part()), nil, nil, func(_, _ []byte) bool { return false })
 
 			applied := make(chan struct{})
 			applyCopied := sync.OnceFunc(func() {
@@ -80,7 +81,7 @@ func TestACopyThatIsOpenedAsItLandsHasAllItsRecords(t *testing.T) {
 			} else if when == "as" {
 				disk.meanwhile = applyCopied
 			}
-			ingest, err := s.Ingest(arrivedSpace(move))
+			ingest, err := s.Ingest(keyspace.Arrived(move))
 			if err == nil {
 				err = ingest.Add(page, seal.SourceIndex)
 			}
@@ -89,7 +90,7 @@ func TestACopyThatIsOpenedAsItLandsHasAllItsRecords(t *testing.T) {
 			}
 			applyCopied()
 			<-applied
-			g.host.Fetched(move)
+			g.host.arrivals.Fetched(move)
 
 			head := store.AppendPair(nil, headKey, moved.head.appendValue(nil)) // the seal always brings that
 			g.stream(1, (&control.Message{Kind: &control.Message_Changes{Changes: &control.Changes{Move: move, Pairs: head, Through: seal.SourceIndex, Seal: seal}}}).Encode())
@@ -98,10 +99,10 @@ func TestACopyThatIsOpenedAsItLandsHasAllItsRecords(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer snapshot.Close()
-			for _, claim := range g.host.TakeClaims() {
+			for _, claim := range g.host.arrivals.TakeClaims() {
 				sum, _, err := snapshot.Sum(claim.Space, nil, 1<<20, nil)
 				g.expect(fmt.Sprint(sum == claim.Sum, err), "true <nil>")
-				g.host.Verified(move, true)
+				g.host.arrivals.Verified(move, true)
 			}
 			g.rows(&control.Row{Service: 1, Address: "a", Epoch: 2, Move: move})
 

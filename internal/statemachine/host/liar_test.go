@@ -16,7 +16,7 @@ func TestAnotherGroupCannotSpeakForAClient(t *testing.T) {
 
 func TestAMovesSourceCannotSpeakForTheClientsOfOtherServices(t *testing.T) {
 	g := newBench(t)
-	g.host.heldCopies[1] = &heldCopies{source: 1} // as after a commit, while the source has yet to send its last copy
+	g.awaitHeld(1, 1)
 	c := grid.ClientCall{To: a, Epoch: 1, Number: 1, FirstSent: g.now, Method: []byte("set"), Body: []byte("1")}
 	g.stream(1, (&control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: 1, Messages: [][]byte{c.Append(nil)}}}}).Encode())
 	g.expect(g.ran, "[]")

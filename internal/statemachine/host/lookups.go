@@ -8,15 +8,13 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/executor"
-	"meridian/internal/storage/store"
+	"meridian/internal/statemachine/host/keyspace"
 )
 
 // A deploy doesn't wait for a group that is down, and no group can tell that its table is old. So a handler that calls an unknown
 // address is undone, and its service waits while the group asks the registry. The answer comes behind all rows that the registry has.
 // The table is then new enough for all that the service had waiting before the question, and only those handlers are told "unknown".
 // If the registry is silent, they are told that there is no room, which they may try again. See journal/unknown-addresses.md.
-
-const lookupSpace store.SpaceID = 360
 
 var lookupKey = []byte("lookups")
 
@@ -170,12 +168,12 @@ func (h *Host) advanceLookups() {
 		l := &s.lookup
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), l.question), l.first[0]), l.first[1]), uint64(l.ahead)<<8|uint64(l.rerun))
 	}
-	h.env.Store.Set(lookupSpace, lookupKey, b)
+	h.env.Store.Set(keyspace.Lookups, lookupKey, b)
 	ls.unsaved = false
 }
 
 func (h *Host) loadLookups() {
-	value, ok := h.env.Store.Get(lookupSpace, lookupKey)
+	value, ok := h.env.Store.Get(keyspace.Lookups, lookupKey)
 	if !ok {
 		return
 	}

@@ -50,14 +50,14 @@ func (h *Host) waitingPool() admission.Pool { return h.withinDisks(h.waitingMemo
 
 // waitingReserve returns how much may always wait for a service. It is asked for each message, and so builds no pool unless the disks are full.
 func (h *Host) waitingReserve() int {
-	if int(h.disk.usage().Room()) >= h.limits.WaitingBytes.Get() {
+	if int(h.disk.Usage().Room()) >= h.limits.WaitingBytes.Get() {
 		return h.reserve()
 	}
 	return h.withinDisks(h.pool(&h.limits.WaitingBytes, 0)).Reserve
 }
 
 func (h *Host) withinDisks(pool admission.Pool) admission.Pool {
-	if room := int(h.disk.usage().Room()); room < pool.Size {
+	if room := int(h.disk.Usage().Room()); room < pool.Size {
 		return pool.Shrunk(room)
 	}
 	return pool
@@ -65,7 +65,7 @@ func (h *Host) withinDisks(pool admission.Pool) admission.Pool {
 
 // waitingMemory must not be used during a round, in which the shards change their counts.
 func (h *Host) waitingMemory() admission.Pool {
-	used := h.parkedBytes
+	used := h.unpostedBytes()
 	for _, w := range h.shards {
 		used += w.mail.Bytes
 	}
@@ -88,7 +88,7 @@ func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 		return nil
 	}
 	for _, w := range h.shards {
-		for _, s := range slices.AppendSeq(slices.Concat(w.resting, w.passed), w.turns.all) {
+		for _, s := range slices.AppendSeq(slices.Concat(w.resting, w.passed), w.turns.Listed.All) {
 			if !waiting.Admits(s.mail.OutcomeBytes(), 0) {
 				full = append(full, s)
 			}
@@ -118,7 +118,7 @@ func (h *Host) fit(message []byte, held int, pool admission.Pool) []byte {
 			h.desk().refuseLargeReplies(&m)
 		}
 		return h.spill(m, message)
-	case h.disk.usage().Spare(diskspace.Growth) >= int64(len(message)):
+	case h.disk.Usage().Spare(diskspace.Growth) >= int64(len(message)):
 		return h.spill(m, message)
 	}
 	h.env.Note("call shed")
@@ -212,12 +212,10 @@ const recordKinds = 5
 
 // mayAdopt reports whether the group has room for the records of a service that is arriving. They are counted only
 // at its seal, because they may grow until then. There is always room for what its reserves would have let it make here.
-func (h *Host) mayAdopt(recordBytes int) bool {
+func (h *Host) mayAdopt(recordBytes, promised int) bool {
 	pool := h.recordPool()
 	pool.Reserve *= recordKinds
-	for _, a := range h.arrivals {
-		pool.Used += a.recordBytes
-	}
+	pool.Used += promised
 	if pool.Adopts(recordBytes) {
 		return true
 	}

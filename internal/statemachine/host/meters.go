@@ -26,9 +26,6 @@ type meter struct {
 }
 
 type meters struct {
-	unloads       uint64 // of modules, for the budget
-	compilerWaits uint64 // see instanceMaker
-
 	calls, forwarded   uint64
 	fuel, steps        int64
 	took               time.Duration // by the rounds

@@ -8,15 +8,14 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/instances"
-	"meridian/internal/storage/store"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/modules"
 )
 
 // A migration waits in its service's mailbox, so it is saved, charged and tried like any message. The step that runs
 // it also changes the module, so no handler sees the new code with the old data, or the reverse. registry/migration.go has the rest.
 //
 // Clients' calls are in a queue of their own. So it enters the mailbox only when those that were waiting have left that.
-
-const migrationSpace store.SpaceID = 361
 
 var migrationsKey = []byte("waiting")
 
@@ -29,7 +28,7 @@ type waitingMigration struct {
 
 func (h *Host) onMigrate(m *control.Migrate) {
 	id := grid.ServiceID(m.Service)
-	if !h.knows(id) || h.rows[id].service == nil || m.DeleteIf == nil && len(m.Module) != len(moduleHash{}) {
+	if !h.knows(id) || h.rows[id].service == nil || m.DeleteIf == nil && len(m.Module) != len(modules.Hash{}) {
 		h.tellMigrated(&control.Migrated{Service: m.Service, Number: m.Number, Failure: []byte("its group doesn't have the service")})
 		return
 	}
@@ -48,7 +47,7 @@ func (h *Host) postMigrations() grid.Time {
 	wake := grid.Never
 	h.migrations = slices.DeleteFunc(h.migrations, func(m waitingMigration) bool {
 		s := m.service
-		if s.clientsTaken < m.after && s.mail.Clients.Len() > 0 && (s.leaving == nil || s.leaving.state.IsStaged()) {
+		if s.clientsTaken < m.after && s.mail.Clients.Len() > 0 && (s.leaving == nil || s.leaving.State.IsStaged()) {
 			return false
 		}
 		h.post(s, m.message)
@@ -74,16 +73,16 @@ func (h *Host) saveMigrations() {
 		b = wire.Bytes(wire.Uint(wire.Uint(b, m.service.id), m.after-m.service.clientsTaken), m.message)
 	}
 	if b != nil {
-		h.env.Store.Set(migrationSpace, migrationsKey, b)
+		h.env.Store.Set(keyspace.Migrations, migrationsKey, b)
 	} else if h.savedMigrations {
-		h.env.Store.Unset(migrationSpace, migrationsKey)
+		h.env.Store.Unset(keyspace.Migrations, migrationsKey)
 	}
 	h.savedMigrations = b != nil
 }
 
 func (h *Host) loadMigrations() {
 	var value []byte
-	value, h.savedMigrations = h.env.Store.Get(migrationSpace, migrationsKey)
+	value, h.savedMigrations = h.env.Store.Get(keyspace.Migrations, migrationsKey)
 	for r := wire.Read(value); r.More(); {
 		if s := h.readService(&r); s != nil {
 			h.migrations = append(h.migrations, waitingMigration{s, int(r.Uint()), slices.Clone(r.Bytes())})

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/instances"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
 )
@@ -20,7 +21,7 @@ var migratedKey = []byte{record.TagMigrated}
 
 // A migrationOrder is the body of a grid.KindMigrate. Before format 26 that ended with the method.
 type migrationOrder struct {
-	module         moduleHash
+	module         modules.Hash
 	method         []byte
 	run            uint64
 	unlessRecorded bool
@@ -36,8 +37,8 @@ func encodeMigration(m *control.Migrate) []byte {
 }
 
 func decodeMigration(body []byte) migrationOrder {
-	method, rest, _ := bytes.Cut(body[len(moduleHash{}):], endOfMethod)
-	order := migrationOrder{module: moduleHash(body), method: method}
+	method, rest, _ := bytes.Cut(body[len(modules.Hash{}):], endOfMethod)
+	order := migrationOrder{module: modules.Hash(body), method: method}
 	if len(rest) > 8 {
 		order.run, order.unlessRecorded, order.missed = binary.BigEndian.Uint64(rest), rest[8] != 0, rest[9:]
 	}
@@ -55,7 +56,7 @@ func (s *service) migrationRuns() (runs []uint64) {
 
 // setModule takes a row's module. Other code begins with no runs, as in the registry's list. But a revival loads the record
 // first, and only then brings back the code that it belongs to.
-func (s *service) setModule(module moduleHash) {
+func (s *service) setModule(module modules.Hash) {
 	if module != s.module && s.partition && !s.partial() {
 		s.switchMigrations(module)
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/storage/store"
 )
 
@@ -94,15 +95,15 @@ func TestARevivedServiceKnowsWhichMigrationsItsDataHasHad(t *testing.T) {
 func TestAServiceForgetsItsMigrationsWhenItsModuleChanges(t *testing.T) {
 	v1, v2 := sha256.Sum256([]byte("older code")), sha256.Sum256([]byte("code"))
 	for name, c := range map[string]struct {
-		beforeBackup, whileLoading, afterResume []moduleHash
+		beforeBackup, whileLoading, afterResume []modules.Hash
 		want                                    string
 	}{
-		"rolled back before the backup":        {beforeBackup: []moduleHash{v1}, want: "[true true false]"},
-		"back and forward before the backup":   {beforeBackup: []moduleHash{v1, v2}, want: "[true true false]"},
-		"rolled back after the revival":        {afterResume: []moduleHash{v1}, want: "[true true false]"},
-		"back and forward after the revival":   {afterResume: []moduleHash{v1, v2}, want: "[true true false]"},
-		"given its backup's code by a revival": {whileLoading: []moduleHash{v1, v2}, want: "[false false false]"},
-		"given rows with the same module":      {beforeBackup: []moduleHash{v2}, afterResume: []moduleHash{v2}, want: "[false false false]"},
+		"rolled back before the backup":        {beforeBackup: []modules.Hash{v1}, want: "[true true false]"},
+		"back and forward before the backup":   {beforeBackup: []modules.Hash{v1, v2}, want: "[true true false]"},
+		"rolled back after the revival":        {afterResume: []modules.Hash{v1}, want: "[true true false]"},
+		"back and forward after the revival":   {afterResume: []modules.Hash{v1, v2}, want: "[true true false]"},
+		"given its backup's code by a revival": {whileLoading: []modules.Hash{v1, v2}, want: "[false false false]"},
+		"given rows with the same module":      {beforeBackup: []modules.Hash{v2}, afterResume: []modules.Hash{v2}, want: "[false false false]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g, runs := newBench(t), 0
@@ -112,7 +113,7 @@ func TestAServiceForgetsItsMigrationsWhenItsModuleChanges(t *testing.T) {
 				g.orderMigration(id, v2, run)
 				return runs > before
 			}
-			upgrade := func(id grid.ServiceID, modules ...moduleHash) {
+			upgrade := func(id grid.ServiceID, modules ...modules.Hash) {
 				for _, module := range modules {
 					r := g.host.rows[id]
 					g.rows(&control.Row{Service: uint32(id), Address: r.Address, Epoch: uint32(r.Epoch), Revivals: r.Revivals, Module: module[:]})
@@ -123,7 +124,7 @@ func TestAServiceForgetsItsMigrationsWhenItsModuleChanges(t *testing.T) {
 			g.reviveHeir()
 			estate, page := g.estateOf(a)
 			g.callHeir(grid.MethodRevive, page)
-			upgrade(heir, append(c.whileLoading, moduleHash(estate.Module()))...)
+			upgrade(heir, append(c.whileLoading, modules.Hash(estate.Module()))...)
 			g.expect(g.callHeir(grid.MethodRevive, estate.LastPage()), "1 replied waiting")
 			g.callHeir(grid.MethodResume, nil)
 			upgrade(heir, c.afterResume...)
@@ -132,7 +133,7 @@ func TestAServiceForgetsItsMigrationsWhenItsModuleChanges(t *testing.T) {
 	}
 }
 
-func (g *bench) orderMigration(id grid.ServiceID, module moduleHash, run uint64) {
+func (g *bench) orderMigration(id grid.ServiceID, module modules.Hash, run uint64) {
 	order := &control.Migrate{Service: uint32(id), Module: module[:], Method: "set", Run: run, UnlessRecorded: id == heir}
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Migrate{Migrate: order}}).Encode())
 	g.restart()
@@ -151,7 +152,7 @@ func (g *bench) estateOf(id grid.ServiceID) (estate Estate, page []byte) {
 }
 
 func TestAMigrationOfFormat25StillDecodes(t *testing.T) {
-	hash := moduleHash{0xff, 1}
+	hash := modules.Hash{0xff, 1}
 	if order := decodeMigration(append(hash[:], "to-cents"...)); order.module != hash || string(order.method) != "to-cents" || order.run != 0 || order.unlessRecorded {
 		t.Errorf("got %+v", order)
 	}

@@ -1,139 +1,113 @@
 package host
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"maps"
-	"slices"
+	"math"
 
 	"meridian/internal/protocol/control"
-	"meridian/internal/protocol/wire"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/modules"
+	"meridian/internal/statemachine/host/programs"
 )
 
-type moduleHash = [sha256.Size]byte
+// This file joins the services to their modules. Package modules decides which are loaded, and package programs holds their instances.
 
-// modulePartBytes is the size of the parts that a module is stored in, so that none is a giant in the cache.
-const modulePartBytes = 256 << 10
+// Modules is for the replica to read, between entries.
+func (h *Host) Modules() *modules.Table { return &h.modules }
 
-func readModuleHash(r *wire.Reader) moduleHash { return toModuleHash(r.Bytes()) }
+// Programs is for the replica to fill, from any lane.
+func (h *Host) Programs() *programs.Pool { return h.programs }
 
-func toModuleHash(b []byte) (hash moduleHash) {
-	copy(hash[:], b)
-	return hash
+// program returns an instance of a module, which the shard keeps until the end of its round.
+func (w *shard) program(hash *modules.Hash) (sandbox.Program, error) {
+	if p := w.loans.Find(hash); p != nil {
+		return p, nil
+	}
+	p, evicted, err := w.host.programs.Lend(&w.loans, *hash, w.host.modules.Code)
+	// A service pays for loading its module again, but not for the first time, or for another shard's loading.
+	if w.watch != nil && !evicted {
+		w.watch.Lap(math.MaxInt64)
+	}
+	return p, err
 }
 
-// ModuleSpace is where a group's store has its modules. Their parts sort in order.
-const ModuleSpace = moduleSpace
-
-// IsPartOfModule reports whether a key of ModuleSpace holds part of a module's code.
-func IsPartOfModule(key, hash []byte) bool {
-	return len(key) == len(hash)+1 && bytes.HasPrefix(key, hash)
+// missingModule returns the service's module if that is not loaded, or else nil.
+func (s *service) missingModule() *modules.Module {
+	if m := s.shard.host.modules.Missing(&s.module); m != nil && !s.deleted {
+		return m
+	}
+	return nil
 }
 
-func (h *Host) onModule(m *control.Module) {
-	if len(m.Hash) != sha256.Size {
-		return
+// waitsForModule also asks for the module.
+func (s *service) waitsForModule() bool {
+	m := s.missingModule()
+	if m != nil && m.IsUnloaded() {
+		s.shard.wanted = append(s.shard.wanted, m)
 	}
-	if !h.mayGrowBy(len(m.Code)) {
-		h.env.Note("module refused")
-		h.tellRegistry(&control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: m.Hash, Refused: true}}})
-		return
-	}
-	for i, part := range slices.Collect(slices.Chunk(m.Code, modulePartBytes)) {
-		h.env.Store.Set(moduleSpace, append(slices.Clone(m.Hash), byte(i)), part)
-	}
-	hash := moduleHash(m.Hash)
-	if h.residences.byHash[hash] == nil {
-		r := &residence{hash: hash, codeBytes: len(m.Code), since: h.env.Now, rank: h.env.Now}
-		h.makeRoom(r.memory())
-		h.addResidence(r)
-	}
-	h.compiling[hash] = struct{}{}
-	h.tasksChanged = true
+	return m != nil
 }
 
-func (h *Host) onDropModule(m *control.DropModule) {
-	if len(m.Hash) != sha256.Size {
-		return
-	}
-	if r := h.residences.byHash[moduleHash(m.Hash)]; r != nil {
-		h.env.Note("module dropped")
-		for i := 0; i*modulePartBytes < r.codeBytes; i++ {
-			h.env.Store.Unset(moduleSpace, append(slices.Clone(m.Hash), byte(i)))
-		}
-		h.removeResidence(r)
-		delete(h.compiling, r.hash)
-		h.tasksChanged = true
-	}
-	h.tellRegistry(&control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: m.Hash}}})
-}
+// paused reports whether the service's calls wait for a freeze or for its module. Fewer calls would wait as long, so that is no backlog.
+func (s *service) paused() bool { return s.frozen() || s.missingModule() != nil }
 
+// noteCompiled ends the wait of the services whose modules have been loaded again.
 func (h *Host) noteCompiled(observations *control.Observations) {
-	for _, hash := range observations.Uncompiled {
-		if len(hash) == sha256.Size && h.MayRun(moduleHash(hash)) {
-			h.env.Note("module uncompiled")
-			h.setResidence(h.residences.byHash[moduleHash(hash)], unloaded)
-		}
-	}
-	for _, hash := range observations.Compiled {
-		if len(hash) != sha256.Size {
-			continue
-		}
-		if _, ok := h.compiling[moduleHash(hash)]; ok {
-			delete(h.compiling, moduleHash(hash))
-			h.tasksChanged = true
-			if r := h.residences.byHash[moduleHash(hash)]; r.state == reloading {
-				h.reloaded(r)
+	for _, hash := range h.modules.Observe(observations) {
+		for s := range h.services {
+			if s.module == hash {
+				s.mail.ForgetPace(h.env.Now)
 			}
-			h.tellRegistry(&control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: hash}}})
 		}
 	}
 }
 
-func (h *Host) compilingInOrder() []moduleHash {
-	return slices.SortedFunc(maps.Keys(h.compiling), func(a, b moduleHash) int { return bytes.Compare(a[:], b[:]) })
+// reloadModules ends an entry, and returns when it wants the next.
+func (h *Host) reloadModules() grid.Time {
+	var wanted []*modules.Module
+	for _, w := range h.shards {
+		wanted, w.wanted = append(wanted, w.wanted...), nil
+	}
+	return h.modules.Advance(wanted, h.lastUses)
 }
 
-// WasGiven reports whether the group has a module's code.
-func (h *Host) WasGiven(hash [sha256.Size]byte) bool { return h.residences.byHash[hash] != nil }
-
-// Code returns a module that the group has been given.
-func (h *Host) Code(hash [sha256.Size]byte) []byte {
-	var code bytes.Buffer
-	if r := h.residences.byHash[hash]; r != nil {
-		code.Grow(r.codeBytes)
-	}
-	for i := 0; ; i++ {
-		part, ok := h.env.Store.Get(moduleSpace, append(hash[:], byte(i)))
-		if !ok {
-			return code.Bytes()
+// lastUses is a modules.LastUses.
+func (h *Host) lastUses() map[modules.Hash]grid.Time {
+	usedAt := map[modules.Hash]grid.Time{}
+	for s := range h.services {
+		if !s.deleted {
+			usedAt[s.module] = max(usedAt[s.module], s.clock.Add(-s.shift))
 		}
-		code.Write(part)
 	}
+	return usedAt
 }
 
 // LoadedModules returns the modules that the next entries may run: first those of the services that have work.
-func (h *Host) LoadedModules() (hashes [][sha256.Size]byte) {
-	busy := map[moduleHash]bool{}
+func (h *Host) LoadedModules() []modules.Hash {
+	busy := map[modules.Hash]bool{}
 	for s := range h.services {
 		busy[s.module] = busy[s.module] || s.inTurns
 	}
-	var others [][sha256.Size]byte
-	for _, r := range h.residences.byAge() {
-		switch {
-		case !h.MayRun(r.hash):
-		case busy[r.hash]:
-			hashes = append(hashes, r.hash)
-		default:
-			others = append(others, r.hash)
-		}
-	}
-	return append(hashes, others...)
+	return h.modules.Ready(busy)
 }
 
-// MayRun reports whether the group takes a module to be ready on its replicas.
-func (h *Host) MayRun(hash [sha256.Size]byte) bool {
-	r := h.residences.byHash[hash]
-	_, awaited := h.compiling[hash]
-	return r != nil && r.state == loaded && !awaited
+// ModulesInUse returns the hash of each module that some service here runs.
+func (h *Host) ModulesInUse() (hashes []modules.Hash) {
+	seen := map[modules.Hash]bool{}
+	for s := range h.services {
+		if !s.deleted && !seen[s.module] {
+			seen[s.module], hashes = true, append(hashes, s.module)
+		}
+	}
+	return hashes
+}
+
+func (h *Host) describeModules() *control.ModuleLoad {
+	return h.modules.Describe(func(yield func(modules.Hash, bool) bool) {
+		for s := range h.services {
+			if !s.deleted && !yield(s.module, s.mail.Queued() > 0) {
+				return
+			}
+		}
+	})
 }

@@ -157,7 +157,7 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 
 func (h *Host) observeMailboxes(to Observer) {
 	for _, w := range h.shards {
-		for s := range w.turns.all {
+		for s := range w.turns.Listed.All {
 			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.Queued()}
 			if s.slowed() {
 				box.Why = timeline.Slowed
@@ -170,20 +170,19 @@ func (h *Host) observeMailboxes(to Observer) {
 			}
 		}
 	}
-	for _, d := range h.mirroring {
-		if s := d.service; s.frozen() {
-			box := timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Entry: h.env.Index, Peer: d.destination, Move: d.move}
-			box.Work, box.DueIn = d.firstWork()
-			to.Waiting(box)
-		}
+	for d := range h.departures.Frozen {
+		s := h.rows[d.Service.ID()].service
+		box := timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Entry: h.env.Index, Peer: d.Destination, Move: d.Move}
+		box.Work, box.DueIn = s.firstWork()
+		to.Waiting(box)
 	}
 }
 
 // firstWork returns what a frozen service would do first. Clients' calls are left out, since their gateways time those. So are its
 // timers if no caller waits for a reply.
-func (d *departure) firstWork() (work string, dueIn time.Duration) {
-	s, fromService := d.service, func(message []byte) bool { return !isClientCall(message) }
-	if s.mail.Services.Len() > 0 || slices.ContainsFunc(d.copied.messages, fromService) {
+func (s *service) firstWork() (work string, dueIn time.Duration) {
+	fromService := func(message []byte) bool { return !isClientCall(message) }
+	if s.mail.Services.Len() > 0 || slices.ContainsFunc(s.leaving.Copied.Messages, fromService) {
 		return timeline.Message, 0
 	}
 	if s.tickets.Len() == 0 || s.nextTimer() == grid.Never {

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/layout"
 )
@@ -18,7 +19,7 @@ import (
 // What keeps it short is that the callee is told. For a while it then can't give that service a large reply, so those calls
 // wait (postponed.go).
 
-// An overflow is the numbers of one service's messages in overflowSpace.
+// An overflow is the numbers of one service's messages in keyspace.Overflow.
 type overflow struct{ first, next uint64 }
 
 func overflowKey(id grid.ServiceID, number uint64) []byte {
@@ -55,9 +56,9 @@ func (h *Host) postOutcome(s *service, message []byte) {
 
 func (h *Host) addToOverflow(id grid.ServiceID, message []byte) {
 	o := h.overflows[id]
-	h.env.Store.Insert(overflowSpace, overflowKey(id, o.next), message)
+	h.env.Store.Insert(keyspace.Overflow, overflowKey(id, o.next), message)
 	h.overflows[id] = overflow{o.first, o.next + 1}
-	h.disk.written += int64(len(message))
+	h.disk.Written += int64(len(message))
 }
 
 // refuseLargeReplies tells the sender of an outcome, if that is large, that there is no room for more.
@@ -77,13 +78,13 @@ func (h *Host) drainOverflows() grid.Time {
 		o, r := h.overflows[id], &h.rows[id]
 		for taken := 0; o.first < o.next && !h.limits.RoundBytes.Reached(taken) && h.takesOverflow(id); o.first++ {
 			key := overflowKey(id, o.first)
-			message, ok := h.env.Store.Get(overflowSpace, key)
+			message, ok := h.env.Store.Get(keyspace.Overflow, key)
 			if !ok {
 				return wake // the store has failed, and so does the entry
 			}
 			message = slices.Clone(message)
-			h.env.Store.Remove(overflowSpace, key, len(message))
-			if m := new(grid.Message); r.service == nil && m.Decode(message) == nil && isStub(m) {
+			h.env.Store.Remove(keyspace.Overflow, key, len(message))
+			if m := new(grid.Message); r.service == nil && m.Decode(message) == nil && mailbox.IsStub(m) {
 				message = h.desk().unspill(m)
 				h.merge(h.desk())
 			}

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/instances"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
@@ -184,7 +185,7 @@ func (s *service) firstInstance() (string, error) {
 }
 
 // switchMigrations comes before a partition gets another module without a migration. No handler need follow, so it can't be left to one.
-func (s *service) switchMigrations(to moduleHash) {
+func (s *service) switchMigrations(to modules.Hash) {
 	key := append([]byte{record.TagData}, instances.MigrationsKey...)
 	before, _ := s.records.Get(key)
 	if after := instances.Switched(before, instances.Module(s.module), instances.Module(to)); !slices.Equal(before, after) {

@@ -91,7 +91,7 @@ func TestCallsThatAreSetAsideOutlastAFreeze(t *testing.T) {
 	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil), call(a, 1, 0, "large"), call(a, 2, 1, "set"))
 	g.wait(time.Millisecond)
 	thaw := g.freezeA()
-	g.expect(len(g.host.rows[a].service.leaving.copied.messages), "2")
+	g.expect(len(g.host.rows[a].service.leaving.Copied.Messages), "2")
 	g.restart()
 	thaw()
 	g.sent = nil
@@ -211,7 +211,7 @@ func TestAnInquiryStaysBehindSpilledCallsWhenTheirCalleeLeaves(t *testing.T) {
 			g.expectNothingLeft()
 			continue
 		}
-		passed, inquiries := len(g.host.rows[a].service.leaving.copied.messages), 0
+		passed, inquiries := len(g.host.rows[a].service.leaving.Copied.Messages), 0
 		g.rows(&control.Row{Service: uint32(a), Address: "a", Owner: 1, Epoch: 2, Move: 1})
 		g.restart()
 		g.settle()

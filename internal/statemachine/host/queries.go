@@ -1,11 +1,8 @@
 package host
 
 import (
-	"crypto/sha256"
-
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/readonly"
 	"meridian/internal/storage/store"
 )
@@ -40,17 +37,6 @@ func (h *Host) Subject(id grid.ServiceID) readonly.Subject {
 // uncached reports whether the service stores more than a cache holds.
 func (s *service) uncached() bool {
 	return s.shard.limits.CachedBytes.Exceeded(s.data.Bytes + s.data.Keys*store.CachedKeyBytes)
-}
-
-// Template returns a module that is ready for new instances, or nil. Any lane may ask.
-func (h *Host) Template(hash [sha256.Size]byte) sandbox.Template {
-	pool := &h.programs
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	if m := pool.modules[hash]; m != nil {
-		return m.template
-	}
-	return nil
 }
 
 // chargeQueries counts the work that replicas have done for queries toward their tenants' quotas.

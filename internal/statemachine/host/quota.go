@@ -44,26 +44,15 @@ func (h *Host) tightFor(t *tenant, budget int64) bool {
 	return t.quota.told.GetBytes() > 0 && t.quota.bytesLeft() < budget/budgets.WriteByteWork+store.Parts*int64(h.limits.MaxEffectBytes.Get())
 }
 
-// runsInOrder reports whether the tenant's shards must not run side by side.
-func (t *tenant) runsInOrder() bool {
-	shards := 0
-	for i := 0; t.tight && i < len(t.shares); i++ {
-		if t.shares[i].listed {
-			shards++
-		}
-	}
-	return shards > 1
-}
-
 // bytesLeft is what a service's handler knows to be left of its tenant's quota.
 func (s *service) bytesLeft() int64 {
 	t := s.tenant
 	left := t.quota.bytesLeft()
-	if !t.tight {
-		return left - s.share.grown
+	if !t.Tight {
+		return left - s.share.Grown
 	}
-	for i := range t.shares {
-		left -= t.shares[i].grown
+	for i := range t.Shares {
+		left -= t.Shares[i].Grown
 	}
 	return left
 }
@@ -106,7 +95,7 @@ func (h *Host) chargeQuota(t *tenant, fuel, bytes int64) {
 
 func (ts *tenants) mayReport(t *tenant) {
 	if !t.reports && t.quota.told != nil {
-		i, _ := slices.BinarySearchFunc(ts.reporting, t.rank, func(other *tenant, rank int) int { return other.rank - rank })
+		i, _ := slices.BinarySearchFunc(ts.reporting, t.Rank, func(other *tenant, rank int) int { return other.Rank - rank })
 		ts.reporting, t.reports = slices.Insert(ts.reporting, i, t), true
 	}
 }
@@ -185,8 +174,8 @@ func (s *service) beyondGrace(over int64) bool {
 
 func (t *tenant) countKept() {
 	t.kept = 0
-	for i := range t.shares {
-		t.kept += t.shares[i].kept
+	for i := range t.Shares {
+		t.kept += t.Shares[i].Kept
 	}
 }
 

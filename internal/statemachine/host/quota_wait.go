@@ -61,7 +61,7 @@ func (h *Host) hastenUnrun() grid.Time {
 		return wake
 	}
 	for _, w := range h.shards {
-		for s := range w.turns.all {
+		for s := range w.turns.Listed.All {
 			if s.mail.Clients.Len() > 1 && s.overCPU() && s.hastenUnrun() {
 				wake = h.env.Now
 			}

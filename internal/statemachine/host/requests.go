@@ -115,7 +115,7 @@ func (s *service) keepsEnoughBodies() bool {
 	}
 	h := s.shard.host
 	s.tenant.countKept() // the last round's count is not saved
-	return h.limits.StoredBytes.Exceeded(s.heldBytes()) || s.keepsTooMuch(s.tenant.kept) || !h.disk.usage().Allows(diskspace.Write)
+	return h.limits.StoredBytes.Exceeded(s.heldBytes()) || s.keepsTooMuch(s.tenant.kept) || !h.disk.Usage().Allows(diskspace.Write)
 }
 
 // isSignOfLife reports whether a message only says that a gateway is still working. Those keep coming while a service can't run, so they

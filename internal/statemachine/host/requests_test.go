@@ -80,6 +80,17 @@ func TestAnOutageOfItsGroupCostsAClaimedRequestOneReview(t *testing.T) {
 	g.expect(len(g.takeInstructions(outside.Offer))+s.requests.Len()+s.account.Held(budgets.Calls), "0")
 }
 
+// A reject would say that the server has seen nothing, and the silent gateway may have sent it.
+func TestARequestThatASilentGatewayMayHaveSentIsLostAndNotRejected(t *testing.T) {
+	g := newBench(t)
+	g.fetches(1, false, new(error))
+	g.reviews(defaults.Egress.OfferSilences.Get())
+	again := g.takeInstructions(outside.Offer)
+	g.expect(len(again), "1")
+	g.report(outside.Unsent, 0, outside.JoinOutcome(nil, "no route"), again...)
+	g.expect(g.ran, `[3 "" no route context]`)
+}
+
 func TestAFailedHandlerGetsItsResponseAgainAfterARestart(t *testing.T) {
 	g, failure := newBench(t), error(sandbox.ErrTrap)
 	g.report(outside.Answered, 0, outside.JoinOutcome(outside.ResponseHead("head"), "body"), g.fetches(1, false, &failure)...)

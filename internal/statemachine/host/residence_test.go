@@ -13,12 +13,12 @@ import (
 )
 
 func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
-	const modules, first, entries, budget = 24, 10, 400, 112 << 20
+	const count, first, entries, budget = 24, 10, 400, 112 << 20
 	g := newBench(t)
-	g.host.onModuleBudget(budget)
+	g.host.modules.SetBudget(budget, g.host.lastUses)
 	loadedInAnEntry := 0
 	g.expectServed()
-	g.host.programs.load = func([]byte) (sandbox.Program, error) {
+	g.compile = func([]byte) (sandbox.Program, error) {
 		loadedInAnEntry++
 		return g, nil
 	}
@@ -30,22 +30,22 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 	// The replicas load what they are asked to, and the next entry says so.
 	load := func() {
 		g.observations = new(control.Observations)
-		for _, hash := range g.host.compilingInOrder() {
-			g.host.Warm(hash, g)
+		for _, hash := range g.host.modules.Compiling() {
+			g.host.programs.Warm(hash, g)
 			g.observations.Compiled = append(g.observations.Compiled, hash[:])
 		}
 	}
-	for id := range uint32(modules) {
+	for id := range uint32(count) {
 		code := fmt.Append(make([]byte, 2<<20), id)
 		hash := sha256.Sum256(code)
 		g.now = g.now.Add(time.Millisecond)
-		g.host.onModule(&control.Module{Hash: hash[:], Code: code})
+		g.host.modules.Add(&control.Module{Hash: hash[:], Code: code}, g.host.lastUses)
 		load()
 		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
 	}
 	for n := range uint64(entries) {
 		calls := [][]byte{call(a, n+1, n, "set")}
-		for id := range grid.ServiceID(modules) {
+		for id := range grid.ServiceID(count) {
 			calls = append(calls, call(first+id, n+1, n, "set"))
 		}
 		g.now = g.now.Add(10 * time.Millisecond)
@@ -53,17 +53,28 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 		g.expect(ran["a"], fmt.Sprint(n+1))
 		load()
 	}
-	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, modules+1))
-	g.atMost("modules in memory", len(g.host.programs.modules), budget/grid.ModuleMemory(2<<20)+1)
-	before := control.Append(nil, &layout.Host{Residences: g.host.residences.save()})
+	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, count+1))
+	inMemory := 0
+	for _, hash := range g.host.ModulesInUse() {
+		if g.host.programs.Has(hash) {
+			inMemory++
+		}
+	}
+	g.atMost("modules in memory", inMemory, budget/grid.ModuleMemory(2<<20)+1)
+	saved := func() []byte {
+		var message layout.Host
+		g.host.modules.Save(&message)
+		return control.Append(nil, &message)
+	}
+	before := saved()
 	g.restart()
-	g.expect(control.Append(nil, &layout.Host{Residences: g.host.residences.save()}), fmt.Sprint(before))
+	g.expect(saved(), fmt.Sprint(before))
 }
 
 func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *testing.T) {
-	const modules, first = 400, 10
+	const count, first = 400, 10
 	g, ran := newBench(t), map[string]int{}
-	g.host.onModuleBudget(192 << 20)
+	g.host.modules.SetBudget(192<<20, g.host.lastUses)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		ran[m.Self]++
 		return h.Reply(nil)
@@ -71,29 +82,29 @@ func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *test
 	pass := func(d time.Duration) {
 		for range d / (20 * time.Millisecond) {
 			g.observations = new(control.Observations)
-			for _, hash := range g.host.compilingInOrder() {
+			for _, hash := range g.host.modules.Compiling() {
 				g.observations.Compiled = append(g.observations.Compiled, hash[:])
 			}
 			g.wait(20 * time.Millisecond)
 		}
 	}
 	pass(defaults.Host.ModuleIdle.Get() + time.Second)
-	for id := range uint32(modules) {
+	for id := range uint32(count) {
 		hash := sha256.Sum256(fmt.Append(nil, id))
 		g.now = g.now.Add(time.Millisecond)
-		g.host.onModule(&control.Module{Hash: hash[:], Code: fmt.Append(nil, id)})
+		g.host.modules.Add(&control.Module{Hash: hash[:], Code: fmt.Append(nil, id)}, g.host.lastUses)
 		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
 	}
 	for n := range uint64(8) {
 		calls := [][]byte{call(a, n+1, n, "set")}
-		for id := range grid.ServiceID(modules) {
+		for id := range grid.ServiceID(count) {
 			calls = append(calls, call(first+id, n+1, n, "set"))
 		}
 		g.stream(1, calls...)
 		pass(500 * time.Millisecond)
 		g.expect(ran["a"], fmt.Sprint(n+1))
 	}
-	g.expect(len(ran), fmt.Sprint(modules+1))
+	g.expect(len(ran), fmt.Sprint(count+1))
 }
 
 // P819. A gateway would refuse calls, which shortens no such wait.

@@ -208,7 +208,7 @@ func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
 	g.expect(g.deleteWithCopies(3<<20) != g.host.rows[a].service.space, "true")
 	g.expectRetained(1998)
 	g.expectShelvesCounted()
-	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
+	g.expect(g.host.disk.Usage().Allows(diskspace.SmallOutcome), "true")
 	g.stream(1, callHaving(1001, 2), inquiry(3, 1000, 1001))
 	g.drain(nil)
 	g.expect(g.outcomes(), "[1001:rejected 3:replied 1000:replied 1001:rejected]")
@@ -259,7 +259,7 @@ func TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace(t *testing.T) {
 		old := g.deleteWithCopies(spare)
 		g.passSeconds(time.Minute)
 		g.expect(g.tags(), "`hl")
-		g.expect(g.host.disk.usage().Spare(diskspace.SmallOutcome), fmt.Sprint(spare))
+		g.expect(g.host.disk.Usage().Spare(diskspace.SmallOutcome), fmt.Sprint(spare))
 		g.expectRetained(1998)
 		g.expectShelvesCounted()
 

@@ -32,7 +32,7 @@ func (s *service) giveChance() {
 
 // hastenIfFreed follows a change of the disk credit.
 func (h *Host) hastenIfFreed(before diskspace.Usage) {
-	freed := func(rank diskspace.Rank) bool { return h.disk.usage().Allows(rank) && !before.Allows(rank) }
+	freed := func(rank diskspace.Rank) bool { return h.disk.Usage().Allows(rank) && !before.Allows(rank) }
 	if freed(diskspace.Write) || freed(diskspace.LargeReply) {
 		for s := range h.services {
 			s.hasten()

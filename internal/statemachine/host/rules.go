@@ -42,8 +42,8 @@ func (t *handler) Write(key, value []byte, present bool, grown int64) error {
 		w.env.Note("disk too full to write")
 		return errReadOnly
 	}
-	if m := s.mirrored(); m != nil {
-		m.record(key, value, present)
+	if s.mirrored() {
+		s.leaving.Record(key, value, present)
 	}
 	return nil
 }
@@ -52,7 +52,7 @@ func (t *handler) Write(key, value []byte, present bool, grown int64) error {
 // an instance's count of bytes.
 func (t *handler) Room() int64 {
 	s, w := t.service, t.service.shard
-	if s.mirrored() != nil || s.importing || s.tenant.tight || s.partition {
+	if s.mirrored() || s.importing || s.tenant.Tight || s.partition {
 		return 0
 	}
 	return min(w.limits.StoredBytes.Get()-t.storedBytes(), w.host.round.growth-w.ledger.Written)

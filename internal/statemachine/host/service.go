@@ -8,8 +8,11 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
+	"meridian/internal/statemachine/host/departure"
 	"meridian/internal/statemachine/host/executor"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/mailbox"
+	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/requests"
 	"meridian/internal/statemachine/host/sessions"
@@ -27,7 +30,7 @@ type service struct {
 	// For a message to be posted.
 	shard     *shard
 	share     *share
-	leaving   *departure
+	leaving   *departure.Departure
 	id        grid.ServiceID
 	inTurns   bool
 	looksUp   bool // it is in lookups.services
@@ -74,7 +77,7 @@ type service struct {
 
 // A head is a service's own counters.
 type head struct {
-	module      moduleHash
+	module      modules.Hash
 	clock       grid.Time     // its steady time, as of its last step: see clock.go
 	shift       time.Duration // from its group's steady time to its own
 	calendar    grid.Time     // what its handlers see, as of its last step
@@ -120,7 +123,7 @@ func (d *head) appendValue(b []byte) []byte {
 
 // readHead skips a number that was in use up to format 26.
 func readHead(r *wire.Reader) (d head) {
-	d.module, d.clock, d.sweepAt, d.timersWait = readModuleHash(r), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
+	d.module, d.clock, d.sweepAt, d.timersWait = modules.ToHash(r.Bytes()), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
 	d.shift, d.calendar, d.Seen, d.Forgotten = time.Duration(r.Uint()), grid.Time(r.Uint()), sessions.ReadStamps(r), sessions.ReadStamps(r)
 	d.handled, d.chances, d.lastCall, d.lastTicket = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	d.ticketShift, _, d.LargeBytes, d.buried = time.Duration(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool()
@@ -144,7 +147,7 @@ func (s *service) ID() grid.ServiceID { return s.id }
 var headKey = []byte{record.TagHead}
 
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
-	s := h.newService(id, h.placeByModule(bornSpace(id), row.Module))
+	s := h.newService(id, h.placeByModule(keyspace.Born(id), row.Module))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
 	if s.importing {
 		s.avoidImportedTickets()
@@ -193,7 +196,7 @@ func (h *Host) adopt(s *service) {
 // disown takes a service that has left out of the group's budgets and alarms.
 func (h *Host) disown(s *service) {
 	s.account.Unanswered -= s.outgoing.Unanswered().Calls
-	s.share.kept -= s.retries.BodyBytes()
+	s.share.Kept -= s.retries.BodyBytes()
 	s.account.Close()
 	h.setAlarm(s, alarm{})
 }
@@ -240,8 +243,8 @@ func (s pairsOf) Erase(key []byte, old store.Sum) {
 // changed accounts for every change to the space but a handler's.
 func (s *service) changed(key, value []byte, present bool, delta store.Sum) {
 	s.sum = s.sum.Plus(delta)
-	if s.mirrored() != nil {
-		s.leaving.recordChange(key, value, present, delta)
+	if s.mirrored() {
+		s.leaving.RecordChange(key, value, present, delta)
 	}
 }
 

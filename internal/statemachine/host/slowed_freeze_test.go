@@ -10,10 +10,10 @@ import (
 
 // S1921. Each write is a batch, and the stream takes only one of those at a time.
 func TestASlowedServiceIsFrozenThoughItsLastWritesFillBatches(t *testing.T) {
-	g, moves := newBench(t), defaults.Move
-	moves.BatchBytes.Set(2)
-	moves.WindowBytes.Set(8)
-	g.host.moves, g.host.sourceEnd.limits, g.farIsUp = &moves, &moves, true
+	g := newBench(t)
+	lower(t, &defaults.Move.BatchBytes, 2)
+	lower(t, &defaults.Move.WindowBytes, 8)
+	g.farIsUp = true
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(a), Destination: 1}}}).Encode())
 	g.host.rows[a].service.usage.calls = 1 // as a tenant's service has, so that it writes two records
 	g.ready(a, control.Ready_NEAR)

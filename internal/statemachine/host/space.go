@@ -1,46 +1,16 @@
 package host
 
 import (
-	"fmt"
-	"math"
-
-	"meridian/internal/platform/admission"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/statemachine/layout"
-	"meridian/internal/statemachine/movestate"
+	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/storage/diskspace"
 	"meridian/internal/storage/store"
 )
 
-// A diskCredit is the group's view of its replicas' disks, by which it holds services to their ranks (see package
-// diskspace). The leader logs a limit on the total of all writes, and each write is charged as it is made. So
-// no burst of writes can outrun the news that the disks are full.
-type diskCredit struct {
-	written    int64 // the total that services, moves and modules have added to the store, never less what they have removed
-	limit      int64 // the total at which a majority's disks would be full
-	reserve    int64
-	compaction int64
-}
-
-// unlimitedCredit holds until a leader has measured the disks.
-var unlimitedCredit = diskCredit{limit: math.MaxInt64}
-
-func (c diskCredit) usage() diskspace.Usage {
-	return diskspace.Usage{Available: c.limit - c.written, Reserve: c.reserve, Compaction: c.compaction}
-}
-
-func (c diskCredit) save() *layout.DiskCredit {
-	return &layout.DiskCredit{Written: c.written, Limit: c.limit, Reserve: c.reserve, Compaction: c.compaction}
-}
-
-func loadDiskCredit(c *layout.DiskCredit) diskCredit {
-	return diskCredit{written: c.GetWritten(), limit: c.GetLimit(), reserve: c.GetReserve(), compaction: c.GetCompaction()}
-}
-
 // Written returns the total against which a replica states its control.DiskCredit.
-func (h *Host) Written() int64 { return h.disk.written }
+func (h *Host) Written() int64 { return h.disk.Written }
 
 // StoredBytes returns the size of the services that run here.
 func (h *Host) StoredBytes() (bytes int64) {
@@ -58,45 +28,22 @@ func (w *shard) wroteEnough() bool {
 
 // onDiskCredit takes a new limit.
 func (h *Host) onDiskCredit(credit *control.DiskCredit) {
-	before := h.disk.usage()
-	h.disk = diskCredit{h.disk.written, credit.Limit, credit.Reserve, credit.Compaction}
-	usage := h.disk.usage()
+	before := h.disk.Usage()
+	h.disk = budgets.DiskCredit{Written: h.disk.Written, Limit: credit.Limit, Reserve: credit.Reserve, Compaction: credit.Compaction}
+	usage := h.disk.Usage()
 	if h.hastenIfFreed(before); usage.Low() {
-		h.dropStagedMoves()
+		const reason = "the staged copy was dropped, because the group's disks are low on space"
+		h.arrivals.DropStaged(reason)
+		h.departures.DropStaged(reason)
 	}
-	if usage.Allows(diskspace.Growth) {
-		return
+	if !usage.Allows(diskspace.Growth) {
+		h.arrivals.RefuseUnsealed()
 	}
-	for _, move := range inOrder(h.arrivals) {
-		if a := h.arrivals[move]; a.state < movestate.Prepared {
-			h.refuseForDisks(a)
-		}
-	}
-}
-
-// mayGrowBy charges bytes that come from outside the group's services, or reports that the disks can't take them.
-func (h *Host) mayGrowBy(bytes int) bool {
-	if h.disk.usage().Spare(diskspace.Growth) < int64(bytes) {
-		return false
-	}
-	h.disk.written += int64(bytes)
-	return true
-}
-
-func (h *Host) refuseForDisks(a *arrival) {
-	h.env.Note("destination filled up")
-	h.refuseArrival(a, fmt.Sprintf("the disks of group %v have filled up during the copy", h.env.Group))
 }
 
 // WaitingBytes returns about how much every checkpoint must hold beside the streams and the store's changes.
 func (h *Host) WaitingBytes() int64 {
-	bytes := int64(h.waitingMemory().Used)
-	for _, a := range h.copies {
-		if a.copy.state == copyFetching {
-			bytes += a.copy.heldBytes
-		}
-	}
-	return bytes
+	return int64(h.waitingMemory().Used) + h.arrivals.UnappliedBytes()
 }
 
 // KeptWeight is about how many times its size a small outcome takes when it is kept, because its handler can't write.
@@ -133,35 +80,10 @@ func Shed(slice []byte) (less []byte) {
 	return less
 }
 
-// streamPool divides the disks' room for the streams among the groups that they lead to.
-func (h *Host) streamPool() admission.Pool {
-	return admission.Pool{Size: int(h.disk.usage().Room()), Holders: 1, Used: h.env.Streams.Bytes()}
-}
-
-// fitBacklogs gives up the moves with the longest backlogs, until the disks have room for the rest.
-func (h *Host) fitBacklogs() {
-	for {
-		var longest *departure
-		stored := int64(0)
-		for _, d := range h.mirroring {
-			if d.mirror != nil {
-				if stored += d.mirror.storedBytes; longest == nil || d.mirror.storedBytes > longest.mirror.storedBytes {
-					longest = d
-				}
-			}
-		}
-		if stored <= h.disk.usage().Room() {
-			return
-		}
-		h.env.Note("source filled up")
-		h.abandon(longest, fmt.Sprintf("its disks have no room for the %d KiB of the service's writes that were waiting to be sent", longest.mirror.storedBytes>>10))
-	}
-}
-
 // diskTrouble says what the group no longer does for lack of space, if anything, and what to do about it.
 func (h *Host) diskTrouble() string {
 	refused := "no service may grow"
-	switch usage := h.disk.usage(); {
+	switch usage := h.disk.Usage(); {
 	case usage.Allows(diskspace.Growth):
 		return ""
 	case diskspace.Usage{Available: usage.Available, Reserve: usage.Reserve}.Allows(diskspace.Growth):

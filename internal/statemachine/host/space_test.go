@@ -11,20 +11,24 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/modules"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/storage/diskspace"
 )
 
 const testReserve = 64 << 20
 
 // credit returns one that leaves a rank so many bytes to spare.
-func (g *bench) credit(rank diskspace.Rank, spare int64) diskCredit {
-	written := g.host.disk.written
-	return diskCredit{written, written + spare - diskspace.Usage{Reserve: testReserve}.Spare(rank), testReserve, 0}
+func (g *bench) credit(rank diskspace.Rank, spare int64) budgets.DiskCredit {
+	written := g.host.disk.Written
+	return budgets.DiskCredit{Written: written, Limit: written + spare - diskspace.Usage{Reserve: testReserve}.Spare(rank), Reserve: testReserve}
 }
 
 // grant gives the host such a credit, as a fact would.
 func (g *bench) grant(rank diskspace.Rank, spare int64) {
-	g.host.onDiskCredit(&control.DiskCredit{Limit: g.credit(rank, spare).limit, Reserve: testReserve})
+	g.host.onDiskCredit(&control.DiskCredit{Limit: g.credit(rank, spare).Limit, Reserve: testReserve})
 }
 
 func (g *bench) settle() {
@@ -60,7 +64,7 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 	g.grant(diskspace.Write, 2*calls<<20)
 	g.settle()
 	s := g.host.rows[a].service
-	g.expect(fmt.Sprint(s.data.Keys, s.outgoing.Len(), s.outgoing.CalleeCount(), s.outgoing.Unanswered(), g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
+	g.expect(fmt.Sprint(s.data.Keys, s.outgoing.Len(), s.outgoing.CalleeCount(), s.outgoing.Unanswered(), g.host.unansweredPool().Used, g.host.unpostedBytes()), "100 0 0 {0 0} 0 0")
 }
 
 func TestNoOutcomePassesThoseThatFullDisksHavePutOff(t *testing.T) {
@@ -203,20 +207,26 @@ func TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes(t *testing.T) {
 	}
 }
 
+// keepOldCopy gives the group the copy of a service that has left, by a move that has yet to settle.
+func (g *bench) keepOldCopy(move grid.MoveID, offer *layout.Offer) {
+	old := &layout.OldCopy{Space: uint64(keyspace.Arrived(move)), Offer: offer, FreeAt: int64(grid.Never)}
+	g.host.departures.Load(&layout.Host{OldCopies: map[uint64]*layout.OldCopy{uint64(move): old}})
+}
+
 func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) {
 	const unstable, released = 1, 2
 	g := newBench(t)
 	for _, move := range []grid.MoveID{unstable, released} {
-		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), offer: Offer{Mirrored: 1}, freeAt: grid.Never}
+		g.keepOldCopy(move, &layout.Offer{Mirrored: 1})
 	}
-	g.host.onRelease(&control.Release{Move: released})
+	g.host.departures.Release(&control.Release{Move: released})
 	g.grant(diskspace.KeptLog, 1<<20)
-	if g.wait(time.Second); len(g.host.oldCopies) != 2 {
+	if g.wait(time.Second); len(g.host.departures.OldCopies()) != 2 {
 		t.Fatal("with space to spare, a copy was not kept for the replicas that missed it")
 	}
 	g.grant(diskspace.KeptLog, -1)
-	if g.wait(time.Millisecond); g.host.oldCopies[unstable] == nil || g.host.oldCopies[released] != nil {
-		t.Errorf("on a low disk it keeps %v", g.host.oldCopies)
+	if g.wait(time.Millisecond); g.host.departures.OldCopies()[unstable] == nil || g.host.departures.OldCopies()[released] != nil {
+		t.Errorf("on a low disk it keeps %v", g.host.departures.OldCopies())
 	}
 }
 
@@ -224,18 +234,18 @@ func TestTheOldCopyOfAServiceThatWentThroughTheLogIsKeptOnlyUntilItsRelease(t *t
 	const unstable, released = 1, 2
 	g := newBench(t)
 	for _, move := range []grid.MoveID{unstable, released} {
-		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), freeAt: grid.Never}
+		g.keepOldCopy(move, nil)
 	}
-	g.host.onRelease(&control.Release{Move: released})
+	g.host.departures.Release(&control.Release{Move: released})
 	g.grant(diskspace.KeptLog, 1<<20)
-	if g.wait(time.Second); g.host.oldCopies[unstable] == nil || g.host.oldCopies[released] != nil {
-		t.Errorf("it keeps %v", g.host.oldCopies)
+	if g.wait(time.Second); g.host.departures.OldCopies()[unstable] == nil || g.host.departures.OldCopies()[released] != nil {
+		t.Errorf("it keeps %v", g.host.departures.OldCopies())
 	}
 }
 
 func TestAModuleIsStoredOnlyIfServicesMayGrowByAsMuchAndIsFreedOnRequest(t *testing.T) {
 	g := newBench(t)
-	send := func(fill byte) (hash moduleHash) {
+	send := func(fill byte) (hash modules.Hash) {
 		code := append(make([]byte, 1<<20), fill)
 		hash = sha256.Sum256(code)
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}).Encode())
@@ -243,10 +253,10 @@ func TestAModuleIsStoredOnlyIfServicesMayGrowByAsMuchAndIsFreedOnRequest(t *test
 	}
 	g.grant(diskspace.Growth, 3<<19)
 	first, second := send(1), send(2)
-	g.expect(fmt.Sprint(len(g.host.Code(first)), len(g.host.Code(second))), "1048577 0")
+	g.expect(fmt.Sprint(len(g.host.modules.Code(first)), len(g.host.modules.Code(second))), "1048577 0")
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_DropModule{DropModule: &control.DropModule{Hash: first[:]}}}).Encode())
 	g.restart()
-	g.expect(fmt.Sprint(len(g.host.Code(first)), len(g.host.residences.byHash), len(g.host.compiling)), "0 1 1")
+	g.expect(fmt.Sprint(len(g.host.modules.Code(first)), g.host.modules.Len(), len(g.host.modules.Compiling())), "0 1 1")
 	g.expect(g.client(1, g.now, "set"), "1 replied")
 }
 

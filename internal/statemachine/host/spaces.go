@@ -1,6 +1,9 @@
 package host
 
-import apiv1 "meridian/api/v1"
+import (
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/movestate"
+)
 
 // ServiceSpaces says where the services are in the store, so that one can be found in a backup.
 func (h *Host) ServiceSpaces() (spaces []*apiv1.ServiceSpace) {
@@ -9,13 +12,13 @@ func (h *Host) ServiceSpaces() (spaces []*apiv1.ServiceSpace) {
 			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(s.id), Address: h.rows[s.id].Address, Epoch: uint32(h.rows[s.id].Epoch), Space: uint64(s.space)})
 		}
 	}
-	for _, move := range inOrder(h.arrivals) {
-		if id := h.arrivals[move].service.id; h.knows(id) {
+	for _, move := range movestate.InOrder(h.arrivals.All()) {
+		if id := h.arrivals.All()[move].Service.ID(); h.knows(id) {
 			spaces = append(spaces, &apiv1.ServiceSpace{Service: uint32(id), Address: h.rows[id].Address, Move: uint64(move)})
 		}
 	}
-	for _, move := range inOrder(h.oldCopies) {
-		spaces = append(spaces, &apiv1.ServiceSpace{Move: uint64(move), Space: uint64(h.oldCopies[move].space)})
+	for _, move := range movestate.InOrder(h.departures.OldCopies()) {
+		spaces = append(spaces, &apiv1.ServiceSpace{Move: uint64(move), Space: uint64(h.departures.OldCopies()[move].Space)})
 	}
 	return spaces
 }

@@ -6,6 +6,8 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/storage/store"
 )
 
@@ -14,19 +16,6 @@ import (
 // the record that its caller has of the call, and the bodies count in those records too, which is what bounds both.
 //
 // A stub never leaves the group. It is redeemed in its turn, or follows its service by the overflow.
-
-// A stub has the key of its message as its body, and one of these marks.
-const (
-	spilledCall    grid.Time   = -1 // as its deadline
-	spilledOutcome grid.Status = 14
-)
-
-func isStub(m *grid.Message) bool { return m.Deadline == spilledCall || m.Status == spilledOutcome }
-
-func isEncodedStub(message []byte) bool {
-	var m grid.Message
-	return m.Decode(message) == nil && isStub(&m)
-}
 
 // A spill area names the messages that one entry spills.
 type spillArea struct{ index, count uint64 }
@@ -39,12 +28,12 @@ func (h *Host) spill(m grid.Message, message []byte) []byte {
 	}
 	h.spillArea.count++
 	m.Method, m.Body = nil, wire.Uint(wire.Uint(nil, h.spillArea.index), h.spillArea.count)
-	h.env.Store.Insert(spillSpace, m.Body, message)
-	h.disk.written += int64(len(message))
+	h.env.Store.Insert(keyspace.Spill, m.Body, message)
+	h.disk.Written += int64(len(message))
 	if m.Kind == grid.KindCall {
-		m.Deadline = spilledCall
+		m.Deadline = mailbox.SpilledCall
 	} else {
-		m.Status = spilledOutcome
+		m.Status = mailbox.SpilledOutcome
 	}
 	return m.Append(nil)
 }
@@ -57,11 +46,11 @@ type unspilled struct {
 
 // unspill turns a stub into its message, which it returns. That is nil if the stub was forged, or if the store has failed, and the entry with it.
 func (w *shard) unspill(m *grid.Message) []byte {
-	key := store.Key{Space: spillSpace, Name: slices.Clone(m.Body)}
-	w.host.programs.mu.Lock() // for the store's first part
+	key := store.Key{Space: keyspace.Spill, Name: slices.Clone(m.Body)}
+	w.host.programs.StoreLock().Lock()
 	message, _ := w.store.Get(key.Space, key.Name)
 	message = slices.Clone(message)
-	w.host.programs.mu.Unlock()
+	w.host.programs.StoreLock().Unlock()
 	if stub := *m; m.Decode(message) != nil || m.Kind != stub.Kind || m.To != stub.To || m.From != stub.From || m.Number != stub.Number {
 		return nil
 	}
@@ -73,7 +62,7 @@ func (w *shard) unspill(m *grid.Message) []byte {
 // discard is for messages that will never be handled.
 func (w *shard) discard(messages ...[]byte) {
 	for _, message := range messages {
-		if m := new(grid.Message); m.Decode(message) == nil && isStub(m) {
+		if m := new(grid.Message); m.Decode(message) == nil && mailbox.IsStub(m) {
 			w.unspill(m)
 		}
 	}

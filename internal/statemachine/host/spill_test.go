@@ -9,21 +9,23 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/mailbox"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/diskspace"
 )
 
 func (h *Host) countSpilled() (spilled, stubs int) {
-	h.env.Store.Scan(spillSpace, nil, nil, func(_, _ []byte) bool { spilled++; return true })
+	h.env.Store.Scan(keyspace.Spill, nil, nil, func(_, _ []byte) bool { spilled++; return true })
 	count := func(message []byte) bool {
-		if isEncodedStub(message) {
+		if mailbox.IsEncodedStub(message) {
 			stubs++
 		}
 		return true
 	}
-	h.env.Store.Scan(overflowSpace, nil, nil, func(_, message []byte) bool { return count(message) })
+	h.env.Store.Scan(keyspace.Overflow, nil, nil, func(_, message []byte) bool { return count(message) })
 	for _, p := range h.parked {
-		for _, message := range p.messages {
+		for _, message := range p.Messages {
 			count(message)
 		}
 	}
@@ -138,7 +140,7 @@ func TestCallsThatHaveNoRoomWaitOnTheDisk(t *testing.T) {
 		g := newBench(t)
 		g.freezeA()
 		deliver(g, a, 1, 1, calls)
-		copied := len(g.host.rows[a].service.leaving.copied.messages)
+		copied := len(g.host.rows[a].service.leaving.Copied.Messages)
 		g.rows(&control.Row{Service: uint32(a), Address: "a", Owner: 1, Epoch: 2, Move: 1})
 		expectWhole(g, calls-copied)
 	})

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
@@ -62,7 +64,7 @@ func TestLanesThatRunSideBySideChangeNoTrace(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		rounds, seal = append(rounds, page), source.host.describe(moved.sum)
+		rounds, seal = append(rounds, page), source.seal(moved.sum)
 	}
 	head := store.AppendPair(nil, headKey, source.host.rows[a].service.head.appendValue(nil))
 
@@ -71,24 +73,25 @@ func TestLanesThatRunSideBySideChangeNoTrace(t *testing.T) {
 	hash := sha256.Sum256([]byte("code"))
 	s.tell(grid.Registry, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: []byte("code")}}})
 	for move := uint64(1); move <= uint64(*stressMoves); move++ {
-		id, space := uint32(move), arrivedSpace(grid.MoveID(move))
+		id, space := uint32(move), keyspace.Arrived(grid.MoveID(move))
 		s.row(&control.Row{Service: id, Address: fmt.Sprint(id), Owner: 1, Epoch: 1})
 		s.tell(grid.Registry, &control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{Move: move, Service: id, Source: 1}}})
 		s.tell(1, &control.Message{Kind: &control.Message_Mirror{Mirror: &control.Mirror{Move: move, Start: seal}}})
 
 		s.land(s.calm, space, rounds[1:], seal.SourceIndex)
 		s.background.Go(func() { s.land(s.busy, space, rounds[rand.IntN(2):], seal.SourceIndex) })
-		for copied := false; s.busy.host.arrivals[grid.MoveID(move)].copy.state == copyFetching && !t.Failed(); {
+		isMove := func(c Copy) bool { return c.Move == grid.MoveID(move) }
+		for copied := false; slices.ContainsFunc(s.busy.host.arrivals.Tasks().Copies, isMove) && !t.Failed(); {
 			s.busy.store.Scan(store.SpaceID(99).In(space.Part()), nil, nil, func(_, _ []byte) bool { return false }) // a neighbour's
 			if progress, _ := s.busy.store.Arrived(space); !copied && (progress.Done || rand.IntN(200) == 0) {
 				s.apply(&control.Observations{Copied: []uint64{move}}, nil)
 				copied = true
 			}
-			s.busy.host.Fetched(grid.MoveID(move))
+			s.busy.host.arrivals.Fetched(grid.MoveID(move))
 		}
 		s.tell(1, &control.Message{Kind: &control.Message_Changes{Changes: &control.Changes{Move: move, Pairs: head, Through: seal.SourceIndex, Seal: seal}}})
 		for _, g := range []*bench{s.calm, s.busy} {
-			g.host.Verified(grid.MoveID(move), true)
+			g.host.arrivals.Verified(grid.MoveID(move), true)
 		}
 		s.row(&control.Row{Service: id, Address: fmt.Sprint(id), Epoch: 2, Move: move})
 

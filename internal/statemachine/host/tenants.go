@@ -10,6 +10,8 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/host/keyspace"
+	"meridian/internal/statemachine/host/scheduler"
 	"meridian/internal/storage/store"
 )
 
@@ -17,22 +19,17 @@ import (
 // takes any room there. A service's call is checked when its handler makes it, so one that has been sent is never turned away later.
 
 // A tenant is what a group keeps of one. The services that have none share the one with no name.
-// During a round, a shard changes only its own share of it.
 type tenant struct {
+	scheduler.Tenant[*service]
 	name     string
-	rank     int    // its place among all, by name
 	reports  bool   // it is in tenants.reporting
 	identity []byte // what handlers are told of a caller that is one of its services
 	private  access // that of all its services which have never been open
 	rows     int
 	living   int // of its services: see Host.living
 	quota    quota
-	served   int64                            // see shares.go
-	waiting  struct{ services, messages int } // when the round began
-	kept     int64                            // then, in all of its shares
-	tight    bool                             // the round at hand could use up its quota of bytes
+	kept     int64 // in all of its shares, when the round began
 	stored   tenantState
-	shares   [store.Parts]share
 }
 
 // An access is a row's control.Access, with its tenant looked up.
@@ -51,12 +48,6 @@ type tenantState struct {
 type tenants struct {
 	sorted []*tenant // by name
 	living int       // those with a living service here
-	floor  int64     // see shares.go
-	active []*tenant // scratch for planRound
-
-	inOrder bool  // the round at hand is for those whose shards run one after another
-	price   int64 // how many times its fuel counts as served
-	cores   int   // the leader's, as the entry at hand has them
 
 	// reporting saves a look at every tenant in every entry, and is not saved. So it must decide nothing: it has, by name,
 	// at least all whose use is worth reporting to a grid of reportingFor groups.
@@ -74,12 +65,10 @@ func (ts *tenants) named(name string) *tenant {
 		if t.private.tenant = t; name != "" {
 			t.private.Access = &control.Access{Tenant: name}
 		}
-		for part := range t.shares {
-			t.shares[part].tenant = t
-		}
+		t.Init()
 		ts.sorted = slices.Insert(ts.sorted, i, t)
 		for rank, t := range ts.sorted {
-			t.rank = rank
+			t.Rank = rank
 		}
 	}
 	return ts.sorted[i]
@@ -106,9 +95,9 @@ func (s *service) join(r *row) {
 	if s.partition = r.Partition; s.partition {
 		s.account.Divide()
 	}
-	s.share = &s.tenant.shares[s.space.Part()]
-	s.mail.CountIn(&s.shard.mail, &s.share.messages)
-	s.retries.CountIn(&s.share.kept)
+	s.share = &s.tenant.Shares[s.space.Part()]
+	s.mail.CountIn(&s.shard.mail, &s.share.Messages)
+	s.retries.CountIn(&s.share.Kept)
 }
 
 // admitsClient refuses a client's call that may not enter a service's mailbox. The fields are those after the message's header.
@@ -141,15 +130,15 @@ func (h *Host) changeAccess(id grid.ServiceID, a *control.Access) {
 // saveInTable leaves no pair for an empty message, so the store is the same whenever a replica has saved.
 func (h *Host) saveInTable(key []byte, m proto.Message) {
 	if value := control.Append(nil, m); len(value) > 0 {
-		h.env.Store.Set(tableSpace, key, value)
+		h.env.Store.Set(keyspace.Table, key, value)
 	} else {
-		h.env.Store.Unset(tableSpace, key)
+		h.env.Store.Unset(keyspace.Table, key)
 	}
 }
 
 func (h *Host) saveTenants() {
 	for _, t := range h.tenants.sorted {
-		if s := (tenantState{t.quota, max(0, t.served-h.tenants.floor)}); s != t.stored {
+		if s := (tenantState{t.quota, h.scheduler.Lead(&t.Tenant)}); s != t.stored {
 			t.stored = s
 			h.saveInTable([]byte(tenantKeyPrefix+t.name), &control.TenantRecord{
 				Quota: s.told, Bytes: s.bytes, ReportedBytes: s.reportedBytes, UnreportedFuel: s.unreportedFuel,
@@ -166,7 +155,7 @@ func (h *Host) loadTenancy(key, value []byte) {
 	case id == 0 && proto.Unmarshal(value, record) == nil:
 		t := h.tenants.named(string(key[len(tenantKeyPrefix):]))
 		t.quota = quota{record.Quota, record.Bytes, record.ReportedBytes, record.UnreportedFuel, grid.Time(record.ReportAt), grid.Time(record.PaidAt)}
-		t.served, t.stored = record.Lead, tenantState{t.quota, record.Lead}
+		t.Served, t.stored = record.Lead, tenantState{t.quota, record.Lead}
 		h.tenants.mayReport(t)
 	case h.knows(id) && proto.Unmarshal(value, a) == nil:
 		h.tenants.setAccess(&h.rows[id], a)

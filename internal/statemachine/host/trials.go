@@ -70,7 +70,7 @@ func (h *Host) wary() bool { return h.env.Now < h.slowUntil && h.hasCrowd() }
 func (h *Host) hasCrowd() bool {
 	waiting := 0
 	for _, w := range h.shards {
-		waiting += w.turns.len() + len(w.passed)
+		waiting += w.turns.Listed.Len() + len(w.passed)
 	}
 	return h.limits.Crowd.Exceeded(waiting)
 }

@@ -32,7 +32,7 @@ func (p costly) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, e
 
 func (p costly) install() {
 	p.restart()
-	p.host.programs.load = func([]byte) (sandbox.Program, error) { return p, nil }
+	p.compile = func([]byte) (sandbox.Program, error) { return p, nil }
 }
 
 // Whatever starts the crowd's handlers, a neighbour waits for few of them. Each still has its effect once, and in order, through restarts.

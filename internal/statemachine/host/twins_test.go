@@ -24,6 +24,7 @@ import (
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/movestate"
@@ -321,14 +322,14 @@ func (p *play) disturb() {
 
 func (g *twins) grant(rank diskspace.Rank, spare int64) {
 	const reserve = 4 << 20
-	limit := g.replicas[0].host.disk.written + spare - diskspace.Usage{Reserve: reserve}.Spare(rank)
+	limit := g.replicas[0].host.disk.Written + spare - diskspace.Usage{Reserve: reserve}.Spare(rank)
 	g.observations.Disk = &control.DiskCredit{Limit: limit, Reserve: reserve}
 }
 
 // idle reports whether no leader would make an entry.
 func (g *twins) idle(now grid.Time) bool {
 	news := slices.ContainsFunc(g.inbox[:], func(waiting [][]byte) bool { return len(waiting) > 0 })
-	return now < g.wake && !news && g.observations.Disk == nil && !g.replicas[0].host.WantsToFreeze() &&
+	return now < g.wake && !news && g.observations.Disk == nil && !g.replicas[0].host.departures.WantsToFreeze() &&
 		g.replicas[0].machine.StreamBytes()+len(g.calls)+len(g.tasks.Checks) == 0
 }
 
@@ -355,7 +356,7 @@ func (p *play) entry(g *twins) {
 		observations.WorkMicros = 3000
 	}
 	if p.calm || p.IntN(3) == 0 {
-		observations.MayFreeze = g.replicas[0].host.WantsToFreeze()
+		observations.MayFreeze = g.replicas[0].host.departures.WantsToFreeze()
 	}
 	for _, check := range g.tasks.Checks {
 		observations.Verified = append(observations.Verified, uint64(check.Move))
@@ -366,9 +367,9 @@ func (p *play) entry(g *twins) {
 	var outputs [len(g.replicas)]machine.Output
 	for i := range g.replicas {
 		r := &g.replicas[i]
-		for move, a := range r.host.arrivals {
-			if a.state == movestate.Prepared {
-				r.host.Verified(move, true)
+		for move, a := range r.host.arrivals.All() {
+			if a.State == movestate.Prepared {
+				r.host.arrivals.Verified(move, true)
 			}
 		}
 		entry, err := machine.OpenEntry(data)
@@ -422,7 +423,7 @@ func (r *twin) describe() string {
 
 func (p *play) checkSums(r *twin) {
 	var stored, listed uint64
-	r.store.Scan(overflowSpace, nil, nil, func(_, _ []byte) bool { stored++; return true })
+	r.store.Scan(keyspace.Overflow, nil, nil, func(_, _ []byte) bool { stored++; return true })
 	for _, o := range r.host.overflows {
 		listed += o.next - o.first
 	}

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/mailbox"
 )
 
@@ -31,7 +32,7 @@ type unprovenMessage struct {
 	claim
 	since   grid.Time
 	message []byte
-	key     []byte // in deedSpace: the entry that brought it, and its number
+	key     []byte // in keyspace.Deeds: the entry that brought it, and its number
 	number  uint64 // one more than that of the message before it
 }
 
@@ -53,8 +54,8 @@ func (h *Host) Receive(group grid.GroupID, message []byte) {
 	case h.deeds.key == nil || h.proves(c):
 		h.Deliver(message)
 	case kind.Obsolete():
-	case !isEncodedStub(message): // no group sends a stub, and dropping it later would erase the message that it names
-		h.awaitProof(c, slices.Clone(h.fit(message, h.parkedBytes, h.waitingPool())))
+	case !mailbox.IsEncodedStub(message): // no group sends a stub, and dropping it later would erase the message that it names
+		h.awaitProof(c, slices.Clone(h.fit(message, h.unpostedBytes(), h.waitingPool())))
 	}
 }
 
@@ -82,7 +83,7 @@ func (h *Host) awaitProof(c claim, message []byte) {
 	}
 	u.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(unprovenTag), h.env.Index), u.number)
 	head := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, c.group), c.from), c.to), u.since), u.number)
-	h.env.Store.Insert(deedSpace, u.key, append(head, message...))
+	h.env.Store.Insert(keyspace.Deeds, u.key, append(head, message...))
 	h.keepUnproven(u)
 }
 
@@ -108,7 +109,7 @@ func (h *Host) takeUnproven(chosen func(*unprovenMessage) bool) (taken [][]byte)
 			delete(h.unproven.claims, u.claim)
 		}
 		h.parkedBytes -= mailbox.Charge(u.message)
-		h.env.Store.Remove(deedSpace, u.key, len(u.message))
+		h.env.Store.Remove(keyspace.Deeds, u.key, len(u.message))
 		taken = append(taken, u.message)
 		return true
 	})

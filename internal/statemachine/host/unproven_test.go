@@ -47,7 +47,7 @@ func TestAnotherGroupCannotSpeakForAService(t *testing.T) {
 	if g.restart(); len(g.ran) > 0 {
 		t.Fatal("the forged call has run")
 	}
-	g.expect([]int64{g.custody(), int64(g.host.parkedBytes)}, "[0 0]")
+	g.expect([]int64{g.custody(), int64(g.host.unpostedBytes())}, "[0 0]")
 	g.stream(1, call(a, 1, 0, "set"))
 	g.expect(g.ran, "[a:1]")
 }
@@ -64,7 +64,7 @@ func TestAnotherGroupCannotAnswerAServicesCall(t *testing.T) {
 
 func TestAMovesSourceCannotSpeakForOtherServices(t *testing.T) {
 	g := newWaryBench(t)
-	g.host.heldCopies[1] = &heldCopies{source: 2}
+	g.awaitHeld(1, 2)
 	g.stream(2, (&control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: 1, Messages: [][]byte{call(a, 1, 0, "set")}}}}).Encode())
 	g.expect(g.ran, "[]")
 }

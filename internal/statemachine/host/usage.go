@@ -27,7 +27,7 @@ func (s *service) countUsage(call bool, fuel int64) {
 	}
 	s.usage.fuel += fuel
 	if s.phase() != awaitingBackup { // loading a backup is not the tenant's work
-		s.share.used += fuel
+		s.share.Used += fuel
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 //     back, never runs faster than real time, and no wall clock affects it. It stands still while the whole group
 //     is down. Its origin is arbitrary, so it means nothing to another group or to a person.
 //   - Wall time, Env.Wall, is the median of the replicas' wall clocks, but makes no large jump that the gateways'
-//     clocks don't confirm (replica/wall.go). It may still be wrong, and may jump either way.
+//     clocks don't confirm (replica/clocks/wall.go). It may still be wrong, and may jump either way.
 //     It is for comparing with times from outside, and for showing.
 //
 // An entry's stamp is steady time. The leader adds the wall time as a fact whenever the two have moved apart.

@@ -9,7 +9,7 @@ import (
 )
 
 // entryFormat is the first byte of an entry. A replica refuses one that it doesn't know.
-const entryFormat = 27
+const entryFormat = 28
 
 // Formats has the versions of what this package writes, for package formats.
 var Formats = []int{entryFormat, stateFormat}

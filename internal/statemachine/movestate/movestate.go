@@ -1,10 +1,14 @@
 // Package movestate names the states of a move at its two ends, and the steps between them. control.proto has the messages
-// that cause those steps, and package host takes them.
+// that cause those steps, and the packages departure and arrival, under host, take them.
 package movestate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 )
 
 // A Source is the state of a move in the group that the service leaves. The registry's abort ends any state, and its commit ends Sealed.
@@ -111,4 +115,17 @@ func enter[S ~uint8](state *S, next S, allowed []S) {
 		panic(fmt.Sprintf("movestate: a %T has no step from %d to %d", next, *state, next))
 	}
 	*state = next
+}
+
+// InOrder returns the moves of a map in an order that all replicas share.
+func InOrder[V any](moves map[grid.MoveID]V) []grid.MoveID {
+	if len(moves) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(moves))
+}
+
+// GiveUp returns the message by which either end asks the registry to abort a move.
+func GiveUp(move grid.MoveID, reason string) *control.Message {
+	return &control.Message{Kind: &control.Message_Failed{Failed: &control.Failed{Move: uint64(move), Reason: reason}}}
 }

@@ -2,6 +2,7 @@
 
 package disk
 
+func isBtrfs(string) bool  { return false }
 func grainOf(string) int64 { return 0 }
 
 type reclaimer struct{}

@@ -80,3 +80,21 @@ func TestATinyCacheIsGivenNoPiecesOfPages(t *testing.T) {
 		t.Fatalf("a mapped chunk has %d bytes", len(c.memory))
 	}
 }
+
+// On a crowded machine a page can take a second, and in a rollout calls wait for the store to close.
+func TestAStoreClosesWhileItWaitsForFreshMemory(t *testing.T) {
+	touching, closed, provided := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	s, err := Open(vfs.NewMem(), "store", Options{Touch: func([]byte) { close(touching); <-closed }})
+	must(t, err)
+	room := s.room
+	go func() {
+		s.Provide()
+		close(provided)
+	}()
+	<-touching
+	must(t, s.Close())
+	close(closed)
+	if <-provided; len(room.spare) > 0 {
+		t.Fatalf("a closed store keeps %d chunks", len(room.spare))
+	}
+}

@@ -270,6 +270,7 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 // sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
 func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem, turns *turns) []sortItem {
 	g := c.changes
+	items = slices.Grow(items, int(g.latest[sp].length))
 	for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
 		if a := g.changes[i].address; a != 0 {
 			items = append(items, sortItem{address: a})

@@ -57,6 +57,14 @@ type Delta struct {
 	before   []run   // the history's last step before those runs
 	earlier  *merger // of that
 	next     []byte  // the key up to which both have been read
+
+	// last spares each further page of a space the seek past all the deletions at its start, of which a busy service has many.
+	last *treatedSpace
+}
+
+type treatedSpace struct {
+	space SpaceID
+	how   treatment
 }
 
 // Delta begins one for a peer whose outline is as of our checkpoint since, or as of none for 0. The spared spaces, which are in
@@ -121,6 +129,7 @@ func (p *deltaPage) put(key, value []byte, present bool) bool {
 func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) {
 	if goesOn := d.changes != nil && len(from) > 0 && bytes.Equal(from, d.next); !goesOn {
 		d.closeMergers()
+		d.last = nil
 		d.changes, d.pairs = d.snapshot.store.newMerger(d.snapshot.store.fs, d.runs, sharedRange), d.snapshot.newMerger()
 		d.earlier = d.snapshot.store.newMerger(d.snapshot.store.fs, d.before, sharedRange)
 	}
@@ -147,16 +156,21 @@ func (d *Delta) ReadPage(from []byte, outline Page, maxBytes int) (Page, error) 
 func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
 	p.putAll(it, savedRange)
 	sp, more := spaceOfKey(p.from) // even if it has no key left, it may have deletions
-	if more && it.Error() == nil {
+	known := more && p.inside(sp) && d.last != nil && d.last.space == sp
+	if more && !known && it.Error() == nil {
 		firstSpace(it, spaceRange(sp).Start)
 	} else if !more && it.Error() == nil {
 		sp, more = firstSpace(it, maxKey(p.from, savedRange.End))
 	}
 	for more && p.Next == nil && bytes.Compare(heading(sp), p.end) < 0 {
-		how, err := d.treat(it, p, sp)
-		if err != nil || it.Error() != nil {
-			return err
+		if !known {
+			how, err := d.treat(it, p, sp)
+			if err != nil || it.Error() != nil {
+				return err
+			}
+			d.last = &treatedSpace{sp, how}
 		}
+		how, err := d.last.how, error(nil)
 		if !p.inside(sp) && !p.put(heading(sp), []byte{byte(how)}, true) {
 			return nil
 		}
@@ -166,9 +180,10 @@ func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
 		case replaced, replacedByCopy:
 			p.putAll(it, spaceRange(sp))
 		}
-		if err = cmp.Or(err, it.Error(), d.snapshot.store.Err()); err != nil {
+		if err = cmp.Or(err, it.Error(), d.snapshot.store.Err()); err != nil || p.Next != nil || bytes.Compare(spaceRange(sp).End, p.end) >= 0 {
 			return err
 		}
+		known = false
 		sp, more = firstSpace(it, spaceRange(sp).End)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -365,5 +366,46 @@ func TestAKeyOfACopyThatThePeerNeverHadIsMissedAndExplained(t *testing.T) {
 	in.Close()
 	plan.Whole = in.Wrong()
 	behind.take(t, peer, plan, behind.Install)
+	behind.expectSame(t, peer)
+}
+
+// A busy service's records come first in its space, and nearly all of them are soon deleted.
+func TestADeltaPassesTheDeletionsAtASpacesStartOnlyOnce(t *testing.T) {
+	behind, peer := newTwin(t), newTwin(t)
+	var reads atomic.Int64
+	peer.Close()
+	peer.open(t, errorfs.Wrap(peer.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads.Add(1)
+		}
+		return nil
+	})))
+	if !peer.scheduler.takeIfFree() {
+		t.Fatal("a compaction runs, and might erase the deletions")
+	}
+	defer peer.scheduler.Done()
+	record := func(n int) string { return fmt.Sprint("a record ", rand.New(rand.NewPCG(2, uint64(n))).Perm(24)) } // far more than the block cache holds
+	for _, w := range []*twin{behind, peer} {
+		for n := range 10000 {
+			w.put(SpaceID(1+n%2), record(n), "x")
+		}
+		w.put(2, "value", "x")
+		w.save(t, 1)
+		for n := range 10000 {
+			w.remove(SpaceID(1+n%2), record(n))
+		}
+		w.save(t, 2)
+		w.save(t, 3)
+	}
+	const pages = 200
+	for n := range pages {
+		peer.put(1, fmt.Sprint("value ", n), strings.Repeat("x", 700))
+	}
+	peer.save(t, 4)
+	reads.Store(0)
+	behind.take(t, peer, Plan{Since: 3, SmallBytes: 1000}, behind.Install)
+	if reads.Load() > 10*pages {
+		t.Errorf("%d pages took %d reads", pages, reads.Load())
+	}
 	behind.expectSame(t, peer)
 }

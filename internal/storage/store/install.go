@@ -25,7 +25,7 @@ type Plan struct {
 }
 
 // An Install writes a peer's delta (delta.go) into tables beside the store's own, and then ingests them all at once. So after a
-// crash the disk has either its old checkpoint or the peer's. It also fills the cache. One lane at a time may use it.
+// crash the disk has either its old checkpoint or the peer's. It also keeps the cache warm. One lane at a time may use it.
 type Install struct {
 	store     *Store
 	era       uint64
@@ -68,17 +68,20 @@ type newSpace struct {
 // Install begins one. It forgets all that has been written since the last checkpoint, and supersedes every snapshot and ingest.
 // The machine lane must be stopped until [Install.Close], and must then start again from whichever checkpoint the disk has.
 func (s *Store) Install(plan Plan) (*Install, error) {
-	if err := s.Rewind(); err != nil {
+	lacking, err := s.rollBack()
+	if err != nil {
 		return nil, err
 	}
-	return s.install(plan, false)
+	return s.install(plan, warmth{store: s, lacking: lacking, credit: s.room.budget / 2})
 }
 
-// Again begins another install after one that has landed and been closed, and keeps the cache. The machine lane must not have run since.
-func (in *Install) Again(plan Plan) (*Install, error) { return in.store.install(plan, true) }
+// Again begins another install after one that has landed and been closed. The machine lane must not have run since.
+func (in *Install) Again(plan Plan) (*Install, error) {
+	return in.store.install(plan, warmth{store: in.store})
+}
 
-func (s *Store) install(plan Plan, again bool) (in *Install, err error) {
-	in = &Install{store: s, spared: plan.Spared, totals: map[SpaceID]Sum{}}
+func (s *Store) install(plan Plan, w warmth) (in *Install, err error) {
+	in = &Install{store: s, spared: plan.Spared, warmth: w, totals: map[SpaceID]Sum{}}
 	in.tables = []*table{s.newTable(CategoryIngest), s.newTable(CategoryIngest)}
 	if in.old, err = s.pin(sharedRange, false); err != nil {
 		return nil, err
@@ -91,7 +94,7 @@ func (s *Store) install(plan Plan, again bool) (in *Install, err error) {
 		in.old.Close()
 		return nil, err
 	}
-	in.oldPairs, in.warmth = in.old.newMerger(), s.newWarmth(in.oldTotals, again)
+	in.oldPairs = in.old.newMerger()
 	return in, nil
 }
 
@@ -165,7 +168,7 @@ func (in *Install) take(old *walker, key, value []byte, present bool) (err error
 	}
 	if c.hasTotal && isDataKey(key) {
 		c.sum = c.sum.Plus(SumOf(key[dataPrefixBytes:], value))
-		in.warmth.add(key, value, !same)
+		in.warmth.add(key, value, !same, false)
 	}
 	return nil
 }
@@ -179,7 +182,7 @@ func (in *Install) patch(key, value []byte, present bool) error {
 	}
 	before, known := in.warmth.sumOf(key)
 	if !known {
-		err := in.warmth.addUpTo(in.oldPairs, key)
+		err := in.warmth.addUpTo(in.oldPairs, in.space.id, key)
 		if err == nil {
 			before, err = in.oldSum(key)
 		}
@@ -195,7 +198,7 @@ func (in *Install) patch(key, value []byte, present bool) error {
 		in.write(key, value, present)
 	}
 	if present {
-		in.warmth.add(key, value, true)
+		in.warmth.add(key, value, true, !in.warmth.passes)
 	}
 	return nil
 }
@@ -287,9 +290,7 @@ func (in *Install) beginSpace(old *walker, sp SpaceID, how treatment) error {
 	if in.space = c; c.apart {
 		in.nextTable()
 	}
-	if c.hasTotal && (how == replaced || how == patched && in.warmth.passes) {
-		in.warmth.expectAll(sp)
-	}
+	in.warmth.begin(sp, how, c.hasTotal)
 	if how == patched {
 		_, err := in.oldPairs.seek(dataRange(sp, nil).Start)
 		return in.store.failAsDamaged(err)
@@ -305,7 +306,7 @@ func (in *Install) endSpace(old *walker) error {
 	if c.how >= replaced {
 		in.deleteOldKeys(old, spaceRange(c.id).End)
 	} else if c.how == patched {
-		if err := in.warmth.addUpTo(in.oldPairs, spaceRange(c.id).End); err != nil {
+		if err := in.warmth.addUpTo(in.oldPairs, c.id, spaceRange(c.id).End); err != nil {
 			return in.store.failAsDamaged(err)
 		}
 	}

@@ -9,9 +9,14 @@ import (
 // populateHuge asks for one entry in the processor's table of pages instead of 512. Without them nearly
 // every lookup in a large cache misses that table too, which on a virtual machine costs more than the lookup.
 // It is only advice, and an older kernel may take none of it.
-func populateHuge(b []byte) {
+func populateHuge(b []byte, touch func([]byte)) {
+	// A mapping is locked while one of its pages is cleared. Any mark keeps this one from being joined with its neighbours until then.
+	_ = unix.Madvise(b, unix.MADV_DONTDUMP)
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(b, unix.MADV_POPULATE_WRITE)
+	if touch != nil {
+		touch(b)
+	}
+	_ = unix.Madvise(b, unix.MADV_DODUMP)
 }
 
 // mapMemory returns memory that the garbage collector doesn't count toward its pacing, or nil.

@@ -2,6 +2,6 @@
 
 package store
 
-func populateHuge([]byte)  {}
-func mapMemory(int) []byte { return nil }
-func unmapMemory([]byte)   {}
+func populateHuge([]byte, func([]byte)) {}
+func mapMemory(int) []byte              { return nil }
+func unmapMemory([]byte)                {}

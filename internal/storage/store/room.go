@@ -114,8 +114,8 @@ func (s *Store) Provide() {
 	if s.enter() != nil {
 		return
 	}
-	defer s.leave()
 	r := s.room
+	s.leave() // or a Close would wait for the page
 	r.mu.Lock()
 	enough := len(r.spare)*r.chunkBytes() > hugePageBytes
 	r.mu.Unlock()
@@ -123,9 +123,13 @@ func (s *Store) Provide() {
 		return
 	}
 	if page := mapMemory(hugePageBytes); page != nil {
-		populateHuge(page)
+		populateHuge(page, s.touch)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if r.closed {
+			unmapMemory(page)
+			return
+		}
 		for memory := range slices.Chunk(page, r.chunkBytes()) {
 			r.spare = append(r.spare, chunk{memory: memory, mapped: true})
 		}

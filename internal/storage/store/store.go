@@ -86,6 +86,8 @@ type Options struct {
 	GiveTurn func()
 	// Hurry, if set, is called by a compaction that has fallen behind, and must get on even if calls leave no time.
 	Hurry func()
+	// Touch, if set, has the pages of fresh memory made ready, without holding up calls.
+	Touch func(memory []byte)
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
@@ -124,6 +126,7 @@ type Store struct {
 	sideBySide   func(a, b func())             // or nil
 	overlap      func(n int, wait func(i int)) // or nil
 	giveTurn     func()                        // or nil
+	touch        func([]byte)                  // or nil
 	lockstep     bool                          // see Options.Lockstep; false until compactions may run
 	random       func(n uint64) uint64         // for skipNumbers
 
@@ -177,7 +180,7 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 	s := &Store{
 		fs:          fsys,
 		dir:         fsys.PathJoin(dir),
-		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap, giveTurn: o.GiveTurn,
+		ingestBytes: cmp.Or(o.IngestBytes, defaultIngestBytes), sideBySide: o.Beside, overlap: o.Overlap, giveTurn: o.GiveTurn, touch: o.Touch,
 		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.tablePrefix = strings.TrimSuffix(fsys.PathJoin(s.dir, tableSuffix), tableSuffix)
@@ -377,6 +380,15 @@ func (s *Store) leave() { s.life.RUnlock() }
 
 // forget ends an era, letting go of everything in memory that describes the disk.
 func (s *Store) forget() {
+	s.endEra()
+	for _, in := range s.parts {
+		in.cache.close()
+	}
+	s.room.close()
+}
+
+// endEra is forget, but for the machine's caches.
+func (s *Store) endEra() {
 	s.era++
 	s.mu.Lock()
 	snapshots := slices.Collect(maps.Keys(s.snapshots))
@@ -386,10 +398,8 @@ func (s *Store) forget() {
 	}
 	for _, in := range s.parts {
 		in.closeIterators()
-		in.cache.close()
 	}
 	s.warm.close()
-	s.room.close()
 	s.dropped.clear()
 	s.owned.clear()
 	s.leftovers.spaces = nil // a restore may bring back a state that has them
@@ -398,7 +408,11 @@ func (s *Store) forget() {
 // rewind forgets all that has been written since the last checkpoint.
 func (s *Store) rewind() {
 	s.forget()
-	s.machine = s.newMachine(s.room.budget)
+	s.useMachine(s.newMachine(s.room.budget))
+}
+
+func (s *Store) useMachine(m machine) {
+	s.machine = m
 	s.compactions.moving.Store(false)
 	s.compactions.postpone(false)
 }

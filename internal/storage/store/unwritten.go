@@ -13,6 +13,7 @@ type Unwritten struct {
 	Base, Index uint64
 
 	encoded []byte // the running checkpoint's changes, and then the later ones
+	count   int    // of those
 	sort    sync.Once
 	changes []unwrittenChange // in order, one for each key
 }
@@ -51,7 +52,7 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 	}
 	u := &Unwritten{Base: base, Index: index, encoded: s.takeTouched(room)}
 	each(func(key, value []byte, present bool) bool {
-		u.encoded = AppendChange(u.encoded, key, value, present)
+		u.encoded, u.count = AppendChange(u.encoded, key, value, present), u.count+1
 		return true
 	})
 	return u
@@ -101,6 +102,7 @@ func (s *Store) UnwrittenBytes(sp SpaceID) (total int64) {
 }
 
 func (u *Unwritten) sortChanges() {
+	u.changes = make([]unwrittenChange, 0, u.count)
 	_ = EachChange(u.encoded, func(key, value []byte, _ bool) error { // they were encoded here
 		u.changes = append(u.changes, unwrittenChange{key, value})
 		return nil

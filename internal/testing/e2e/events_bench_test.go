@@ -116,6 +116,17 @@ func benchmarkEvents(b *testing.B, c eventsCase) {
 			}
 		})
 	}
+	reads := func() float64 { // all that the listeners ask of the group, beside one open question for its headlines
+		var page strings.Builder
+		err := g.Group(grid.Gateways)[0].Fetch(b.Context(), "/metrics", &page)
+		_, rest, _ := strings.Cut(page.String(), "\nmeridian_gateway_topic_reads_total ")
+		var count float64
+		if _, scanErr := fmt.Sscan(rest, &count); err != nil || scanErr != nil {
+			b.Error("the gateway's reads: ", err, scanErr)
+		}
+		return count
+	}
+	readsFrom := reads()
 	began, groupFrom, gatewayFrom := time.Now(), cpuOf(0), cpuOf(grid.Gateways)
 	lasts := time.Duration(each*c.topics) * time.Second / time.Duration(c.rate)
 	open.Go(func() {
@@ -143,6 +154,7 @@ func benchmarkEvents(b *testing.B, c eventsCase) {
 	open.Wait()
 	b.ReportMetric(float64(cpuOf(0)-groupFrom)/float64(time.Since(began)), "group-cores")
 	b.ReportMetric(float64(cpuOf(grid.Gateways)-gatewayFrom)/float64(time.Since(began)), "gateway-cores")
+	b.ReportMetric((reads()-readsFrom)/float64(each*c.topics), "reads/event")
 	b.ReportMetric(0, "ns/op")
 	eventWaits.report(b, "event")
 	callWaits.report(b, "neighbour")

@@ -7,7 +7,7 @@ import (
 	"meridian/internal/testing/model"
 )
 
-// This part of the model of moves is for the copies of held messages (host/held.go). A frozen source may copy its oldest
+// This part of the model of moves is for the copies of held messages (host/departure/held.go). A frozen source may copy its oldest
 // held message at any time, or never, which covers any bound. A destination may also die for good before the commit.
 
 func TestEachRuleOfHeldCopiesIsNeeded(t *testing.T) {

@@ -327,7 +327,7 @@ func (s *simulation) unfinishedBusiness() string {
 		if l := s.loadOf(g); l == nil || l.Waiting > 0 || l.Leaving > 0 || l.Arriving > 0 || l.OldCopies > 0 {
 			return fmt.Sprintf("group %v still holds messages or copies: %v", g.id, l)
 		}
-		if leader := g.leader(); leader == nil || leader.replica.Holdings().Host == nil || leader.replica.Holdings().Host.ExpectsCopies() {
+		if leader := g.leader(); leader == nil || leader.replica.Holdings().Host == nil || leader.replica.Holdings().Host.Arrivals().ExpectsCopies() {
 			return fmt.Sprintf("group %v still expects copies of held messages", g.id)
 		}
 	}

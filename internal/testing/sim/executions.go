@@ -32,7 +32,7 @@ func (m *member) Executed(index, trace uint64, wall grid.Time) {
 	}
 	if host := m.replica.Holdings().Host; host != nil && !e.strayed {
 		m.noteCopies()
-		e.takenOver, e.offered, e.byteQuota = host.TakenOver(), host.Offered(), host.ByteQuota(meteredTenant)
+		e.takenOver, e.offered, e.byteQuota = host.Arrivals().TakenOver(), host.Departures().Offered(), host.ByteQuota(meteredTenant)
 	}
 	m.executed, m.tentative = index, append(m.tentative, e)
 }

@@ -9,7 +9,7 @@ import (
 	"meridian/internal/testing/sim/testservice"
 )
 
-// These are about the copies of held messages that follow the seal (host/held.go). Every scenario ends with the audit,
+// These are about the copies of held messages that follow the seal (host/departure/held.go). Every scenario ends with the audit,
 // which finds a call that has run twice, out of order or not at all.
 
 // copyingHeld bounds the copies. With one byte there are none, and all that a source holds is forwarded.

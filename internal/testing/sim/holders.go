@@ -73,7 +73,7 @@ func (m *member) observe() {
 		c.terms = append(c.terms, term)
 	}
 	if len(m.group.traces) == 0 && now.Host != nil && m.executed == 0 { // a grid that is restored may begin with offers
-		c.offered = now.Host.Offered()
+		c.offered = now.Host.Departures().Offered()
 	}
 	m.noteCopies()
 	// A damaged disk isn't read, or the check would find the damage for the replica.
@@ -92,7 +92,7 @@ func (m *member) noteCopies() {
 	if h.copies == nil {
 		h.copies = map[grid.MoveID]store.SpaceID{}
 	}
-	if host != nil && host.AddVerifiedCopies(h.copies) {
+	if host != nil && host.Arrivals().AddVerifiedCopies(h.copies, host.IdenticalSpaces) {
 		h.diskRead = false
 	}
 }

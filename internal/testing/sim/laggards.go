@@ -112,7 +112,7 @@ func (s *simulation) holdersBehindTheLog() {
 		s.pass(d)
 	}
 	lost, returns := []*member{leader}, new(repair)
-	if len(laggards) > 1 && s.Chance(0.6) {
+	if grid.Minority(len(g.members)) > 1 && s.Chance(0.6) {
 		lost, laggards, returns.undo = append(lost, laggards[0]), laggards[1:], s.cutOff(lacking[0])
 	}
 	s.fill(mover, 100<<10)

@@ -178,7 +178,7 @@ func (m *member) start() {
 	m.executed, m.tentative = 0, nil
 	life.AfterStep, m.held.diskRead = m.observe, false
 	if h := r.Holdings().Host; h != nil && m.s.origin != nil && len(m.group.committed.terms) == 0 {
-		m.group.committed.offered = h.Offered() // a restored group serves those before its first entry
+		m.group.committed.offered = h.Departures().Offered() // a restored group serves those before its first entry
 	}
 	life.Listen(process{r, m.agent})
 	m.awaitReady(life)

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simworld"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -268,5 +269,28 @@ func TestAnOverloadedLeaderDoesNotGiveWayToAFollowerThatWouldBeToo(t *testing.T)
 		for _, m := range g.members {
 			m.hardware = simworld.Hardware{}
 		}
+	})
+}
+
+// A replica that leads for the first time stands still for a while, as some do on the full grid. The leader's host is crowded
+// for 3 s, which is taken to cost each call 40 ms.
+func TestASlightlySlowLeaderDoesNotGiveWayToOneThatWouldBeSwamped(t *testing.T) {
+	if knownbug.Open(t, "S3190", `a call waited .* after [1-9]\d* hand-overs`) {
+		return
+	}
+	busyGroup(t, 7, func(s *simulation, g *group, service *service) {
+		s.pass(10 * time.Second)
+		first, calls := g.leader(), len(s.clients.outcomes)
+		first.hardware.Steal = 0.2
+		s.After(3*time.Second, func() { first.hardware.Steal = 0 })
+		hasLed := map[*member]bool{first: true}
+		for began := s.Now(); s.Now()-began < 15*time.Second; s.pass(10 * time.Millisecond) {
+			if m := g.leader(); m != nil && !hasLed[m] {
+				hasLed[m] = true
+				s.After(700*time.Millisecond, s.pause(m))
+			}
+		}
+		waited := s.longestWait(service, calls)
+		s.expect(waited < 250*time.Millisecond, "a call waited %v, after %d hand-overs and %d new leaders", waited, s.handOvers(), len(hasLed)-1)
 	})
 }

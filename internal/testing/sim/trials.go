@@ -595,7 +595,8 @@ func (s *simulation) loneHolder() {
 		return
 	}
 	mover, followers := pick(s.Rand, movers...), s.someOf(except(g.members, holder), len(g.members)-1)
-	lacking, lost := followers[:len(followers)/2], followers[len(followers)/2:]
+	minority := grid.Minority(len(g.members))
+	lacking, lost := followers[:minority], followers[minority:2*minority] // a group of an even size keeps one more holder
 	s.fill(mover, 100<<10)
 	going := true
 	defer func() { going = false }()

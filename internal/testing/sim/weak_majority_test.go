@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -234,19 +235,88 @@ func TestALeaderThatLacksAMajorityHasNoCallRefused(t *testing.T) {
 // S2910. The follower may be replaying its log after a restart.
 func TestAFewCallsThatWaitForANeededFollowerAreNotRefused(t *testing.T) {
 	scenario(t, calm(1, 3), func(s *simulation) {
-		service, g := s.deployOn(0)[0], s.groups[0]
+		s.callAFewTimesInAStrain(s.deployOn(0)[0], s.awaitCalls)
+	})
+}
+
+// callAFewTimesInAStrain expects no refusal by the time that finish has returned.
+func (s *simulation) callAFewTimesInAStrain(service *service, finish func()) {
+	g := s.groups[0]
+	followers := except(g.members, g.leader())
+	defer s.killOne(followers[0])()
+	followers[1].hardware.Hung = []string{"machine"}
+	s.After(2*time.Second, func() { followers[1].hardware.Hung = nil })
+	for range 24 {
+		s.ask(service, largeCall(16<<10))
+	}
+	for end := s.Now() + 2*time.Second; s.Now() < end; s.pass(100 * time.Millisecond) {
+		s.ask(service, testservice.Task{})
+	}
+	finish()
+	s.expectEvent("strained")
+	s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
+}
+
+// pileUp sends calls of new sessions at a busy gateway's rate, each once.
+func (s *simulation) pileUp(to []*service, length time.Duration, task testservice.Task) (calls []*call) {
+	end := s.Now() + length
+	for ; s.Now() < end; s.pass(weakCallGap) {
+		for range 5 {
+			from := s.newSession(pick(s.Rand, to...))
+			from.gateway, from.patience = s.gateways[0], time.Minute
+			from.attempt = func(c *call) {
+				if c.attempts == 0 || s.Now() >= end {
+					s.attemptThrough(from.gateway, c)
+				} else {
+					s.After(end-s.Now()+s.Between(2*time.Second, 12*time.Second), func() { s.attempt(c) })
+				}
+			}
+			calls = append(calls, s.perform(from, task))
+		}
+	}
+	return calls
+}
+
+// The limits are the defaults. The follower can do half of 1,000 calls a second, so 2,048 of them are a wait of 4 s.
+func TestOnceCallsHavePiledUpForASlowFollowerTheLaterOnesWaitLittle(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		s.setPaces(1)
+		services, g := s.deployOn(0, 0, 0, 0), s.groups[0]
 		followers := except(g.members, g.leader())
-		defer s.killOne(followers[0])()
-		followers[1].hardware.Hung = []string{"machine"}
-		s.After(2*time.Second, func() { followers[1].hardware.Hung = nil })
-		for range 24 {
-			s.ask(service, largeCall(16<<10))
+		task := testservice.Task{Work: 500 * time.Microsecond}
+		s.pileUp(services, 3*time.Second, task)
+		revive := s.killOne(followers[0])
+		followers[1].hardware.Pace = 4
+		calls := s.pileUp(services, 16*time.Second, task)
+		followers[1].hardware.Pace = 1
+		revive()
+		var w weakMajority
+		for _, c := range calls[len(calls)*3/4:] {
+			if w.calls++; s.outcomeOf(c) != nil && c.attempts > 1 {
+				w.refused++
+			} else {
+				w.waits = append(w.waits, c.outcome.waited)
+			}
 		}
-		for end := s.Now() + 2*time.Second; s.Now() < end; s.pass(100 * time.Millisecond) {
-			s.ask(service, testservice.Task{})
+		first := slices.IndexFunc(calls, func(c *call) bool { return c.attempts > 1 })
+		s.expect(first > 2048, "call %d was refused, with no pile ahead of it", first)
+		s.say("%d of %d calls were refused, and the others waited for up to %v", w.refused, w.calls, w.longestFrom(0))
+		s.expect(w.refused < w.calls*2/3 && w.longestFrom(0) < 1200*time.Millisecond, "%d of the last %d were refused, and one waited for %v", w.refused, w.calls, w.longestFrom(0))
+	})
+}
+
+func TestLongPollsAreNoPileForASlowFollower(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services := s.deployOn(0, 0, 0, 0, 0)
+		for _, gateway := range s.gateways {
+			for range limits.Default().Router.PiledCalls.Get() {
+				from := s.newSession(pick(s.Rand, services[1:]...))
+				from.gateway, from.patience = gateway, 20*time.Second
+				s.perform(from, testservice.Task{Ending: testservice.Never})
+				s.pass(time.Millisecond)
+			}
 		}
-		s.awaitCalls()
-		s.expectEvent("strained")
-		s.expect(s.reached["gateway said overloaded"] == 0, "%d calls were refused", s.reached["gateway said overloaded"])
+		s.pass(2 * time.Second)
+		s.callAFewTimesInAStrain(services[0], func() { s.pass(time.Second) })
 	})
 }

@@ -28,11 +28,12 @@ import (
 )
 
 var (
-	groups   = flag.Int("groups", 12, "groups that run services")
-	replicas = flag.Int("replicas", 3, "replicas in each")
-	services = flag.Int("services", 12_000, "services in all")
-	moves    = flag.Int("moves", 200, "services that one order moves")
-	mayAbort = flag.Int("may-abort", 0, "moves that may be aborted, as when a freeze times out on a machine that the grid overfills")
+	groups    = flag.Int("groups", 12, "groups that run services")
+	replicas  = flag.Int("replicas", 3, "replicas in each")
+	services  = flag.Int("services", 12_000, "services in all")
+	instances = flag.Int("instances", 12_000, "instances of one class, beside those")
+	moves     = flag.Int("moves", 200, "services that one order moves")
+	mayAbort  = flag.Int("may-abort", 0, "moves that may be aborted, as when a freeze times out on a machine that the grid overfills")
 )
 
 const (
@@ -62,6 +63,10 @@ func TestALargeGrid(t *testing.T) {
 	defer s.client.Close()
 	s.step(fmt.Sprintf("deploy %d services", *services), func(ctx context.Context) error { return s.deploy(ctx, code) })
 	s.step("call those that will move", func(ctx context.Context) error { return s.count(ctx, 1) })
+	s.step("deploy a class", func(context.Context) error {
+		return s.command("deploy", s.save(code), "--class", "cart", "--partitions", fmt.Sprint(max(256, 8**groups)))
+	})
+	s.step(fmt.Sprintf("make %d instances", *instances), func(ctx context.Context) error { return s.addToEach(ctx, *instances, instance, 1) })
 	s.staysIdle()
 	s.watch()
 	s.step(fmt.Sprintf("%d moves", *moves), s.moveAll)
@@ -83,6 +88,9 @@ func TestALargeGrid(t *testing.T) {
 			s.must(leader.Restart())
 		}
 		return s.command("pin", "late")
+	})
+	s.step("call every hundredth instance again", func(ctx context.Context) error {
+		return s.addToEach(ctx, *instances/100, func(i int) string { return instance(100 * i) }, 2)
 	})
 }
 
@@ -118,6 +126,7 @@ func (s *site) save(code []byte) string {
 }
 
 func address(service int) string { return fmt.Sprint("app-", service) }
+func instance(key int) string    { return fmt.Sprint("cart@", key) }
 
 func (s *site) deploy(ctx context.Context, code []byte) error {
 	all := make([]*apiv1.NewService, *services)
@@ -137,13 +146,17 @@ func (s *site) deploy(ctx context.Context, code []byte) error {
 
 // count adds 1 to each service that moves, and checks the sums.
 func (s *site) count(ctx context.Context, want int) error {
+	return s.addToEach(ctx, *moves, address, want)
+}
+
+func (s *site) addToEach(ctx context.Context, n int, name func(int) string, want int) error {
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(256)
-	for i := range *moves {
+	all.SetLimit(max(256, 20**groups))
+	for i := range n {
 		all.Go(func() error {
-			reply, err := s.client.Call(ctx, address(i), "add", []byte("1"))
+			reply, err := s.client.Call(ctx, name(i), "add", []byte("1"))
 			if err == nil && string(reply.Body) != fmt.Sprint(want) {
-				err = fmt.Errorf("%s has counted to %s, not to %d", address(i), reply.Body, want)
+				err = fmt.Errorf("%s has counted to %s, not to %d", name(i), reply.Body, want)
 			}
 			return err
 		})

@@ -1,6 +1,8 @@
 package main
 
-// egressMutants break the rules of requests to the outside. TestEgressSeeds catches them all.
+import "cmp"
+
+// egressMutants break the rules of requests to the outside. TestEgressSeeds catches those that have no test in scenarios.go.
 var egressMutants = []mutant{
 	{"send-at-most-once-without-a-claim", []edit{{
 		"internal/gateway/egress/job.go",
@@ -62,6 +64,6 @@ func init() {
 	slow := mutant{"leave-declined-requests-to-their-reviews", []edit{{"internal/statemachine/host/requests.go", "if next != 0 &&", "if false && next != 0 &&"}}}
 	mutants, scenarios[slow.name] = append(mutants, slow), scenario{simPackage, "TestABacklogOfRequestsGoesAsFastAsItsGatewayHasRoom"}
 	for _, m := range egressMutants {
-		mutants, scenarios[m.name] = append(mutants, m), scenario{simPackage, "TestEgressSeeds"}
+		mutants, scenarios[m.name] = append(mutants, m), cmp.Or(scenarios[m.name], scenario{simPackage, "TestEgressSeeds"})
 	}
 }

@@ -223,19 +223,27 @@ var mutants = []mutant{
 		"	if false {",
 	}}},
 	{"thaw-on-a-timeout", []edit{{
-		"internal/statemachine/host/departure.go",
-		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.state.IsFrozen() }",
-		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.state.IsFrozen() && (s.shard.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
+		"internal/statemachine/host/departures.go",
+		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.State.IsFrozen() }",
+		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.State.IsFrozen() && (s.leaving.IsFresh() || s.shard.host.rows[s.id].Owner != s.shard.env.Group)\n}",
+	}, {
+		"internal/statemachine/host/departure/freeze.go",
+		"// Frozen yields",
+		"func (d *Departure) IsFresh() bool { return d.env.Now.Sub(d.since).Seconds() < 1 }\n\n// Frozen yields",
 	}}},
 	{"believe-the-sum-of-a-batch-in-the-log", []edit{{
-		"internal/statemachine/host/inlog.go",
-		"	s.applySummed(m.Pairs)\n",
-		"	s.applySummed(m.Pairs)\n	s.sum = before.Plus(deltaOf(m))\n",
+		"internal/statemachine/host/arrival/inlog.go",
+		"	a.applySummed(e.env.Store, m.Pairs)\n",
+		"	a.applySummed(e.env.Store, m.Pairs)\n	a.sum = before.Plus(deltaOf(m))\n",
 	}}},
 	{"weigh-a-service-before-saving-it", []edit{{
-		"internal/statemachine/host/inlog.go",
-		"	sum := s.savedSum()\n",
-		"	sum := s.sum\n",
+		"internal/statemachine/host/departure/inlog.go",
+		"	sum := d.Service.Save()\n",
+		"	sum := d.Service.(interface{ Unsaved() store.Sum }).Unsaved()\n",
+	}, {
+		"internal/statemachine/host/departures.go",
+		"func (s leaver) Freeze() {",
+		"func (s leaver) Unsaved() store.Sum { return s.sum }\n\nfunc (s leaver) Freeze() {",
 	}}},
 	{"freeze-without-the-registrys-answer", []edit{{
 		"internal/replica/freezes.go",
@@ -243,28 +251,27 @@ var mutants = []mutant{
 		" && (l.streamSender.heardSince(grid.Registry, f.askAt) || true)",
 	}}},
 	{"let-the-last-batch-speak-for-its-entry", []edit{{
-		"internal/statemachine/host/departure.go",
+		"internal/statemachine/host/departure/credit.go",
 		"		through--\n",
 		"",
 	}}},
 	{"load-an-arrival-in-the-log-without-its-records", []edit{{
-		"internal/statemachine/host/copy.go",
-		"		a.copy.state = copyVerified\n		a.service.loadRecords()\n",
+		"internal/statemachine/host/arrival/save.go",
+		"		a.copy.state = copyVerified\n		a.Service.LoadRecords()\n",
 		"		a.copy.state = copyVerified\n",
 	}}},
 	{"leave-client-records-behind", []edit{{
-		"internal/statemachine/host/arrival.go",
-		"	e.host.adopt(a.service)\n",
-		"	s, gone := a.service, map[string]store.Sum{}\n	s.records.Scan([]byte{'s'}, []byte{'t'}, func(k, v []byte) bool { gone[string(k)] = store.SumOf(k, v); return true })\n" +
-			"	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	e.host.adopt(a.service)\n",
+		"internal/statemachine/host/arrivals.go",
+		"	h.adopt(s)\n",
+		"	gone := map[string]store.Sum{}\n	s.records.Scan([]byte{'s'}, []byte{'t'}, func(k, v []byte) bool { gone[string(k)] = store.SumOf(k, v); return true })\n	for k, sum := range gone {\n		s.records.Erase([]byte(k), sum)\n		s.restore([]byte(k), nil, store.Sum{})\n	}\n	h.adopt(s)\n",
 	}}},
 	{"verify-a-copy-before-its-records-have-come", []edit{{
-		"internal/statemachine/host/copy.go",
+		"internal/statemachine/host/arrival/copy.go",
 		"max(c.newest, a.recordsFrom)",
 		"c.newest",
 	}}},
 	{"mirror-a-staged-move", []edit{{
-		"internal/statemachine/host/staged.go",
+		"internal/statemachine/host/arrival/staged.go",
 		"control.Ready_STAGED",
 		"control.Ready_NEAR",
 	}}},
@@ -274,9 +281,9 @@ var mutants = []mutant{
 		"in.unlanded.Minus(Sum{})",
 	}}},
 	{"leave-timers-behind", []edit{{
-		"internal/statemachine/host/arrival.go",
-		"	e.host.adopt(a.service)\n",
-		"	e.host.adopt(a.service)\n	for a.service.timers.Len() > 0 {\n		name, _ := a.service.timers.Next()\n		a.service.timers.Take(name)\n	}\n",
+		"internal/statemachine/host/arrivals.go",
+		"	h.adopt(s)\n",
+		"	h.adopt(s)\n	for s.timers.Len() > 0 {\n		name, _ := s.timers.Next()\n		s.timers.Take(name)\n	}\n",
 	}}},
 	{"run-an-early-call", []edit{{
 		"internal/statemachine/host/calls/incoming.go",
@@ -294,43 +301,54 @@ var mutants = []mutant{
 		"{&m.Clients}",
 	}}},
 	{"forward-what-was-copied", []edit{{
-		"internal/statemachine/host/held.go",
-		"		d.service.mail.Count(message, -1)\n",
-		"		d.service.mail.Count(message, -1)\n		e.host.forward(&e.host.rows[d.service.id], message)\n",
+		"internal/statemachine/host/departures.go",
+		"	s.leaving.DropOriginals()\n",
+		"	for _, message := range s.leaving.Copied.Messages {\n		h.forward(r, message)\n	}\n	s.leaving.DropOriginals()\n",
 	}}},
 	{"drop-late-copies", []edit{{
-		"internal/statemachine/host/held.go",
+		"internal/statemachine/host/arrival/held.go",
 		"	if c.ended {\n",
 		"	if true {\n",
 	}}},
 	{"deliver-copies-after-an-abort", []edit{{
-		"internal/statemachine/host/arrival.go",
+		"internal/statemachine/host/arrival/arrival.go",
 		"		e.dropCopies(move)\n",
-		"		delete(e.arrivals, move)\n		e.deliverCopies(move)\n		e.dropCopies(move)\n",
+		"		if c := e.heldCopies[move]; c != nil {\n			c.ended = true\n		}\n",
+	}, {
+		"internal/statemachine/host/host.go",
+		"		h.arrivals.Abort(grid.MoveID(m.Abort.Move))\n",
+		"		h.arrivals.Abort(grid.MoveID(m.Abort.Move))\n		h.deliverCopies(grid.MoveID(m.Abort.Move))\n",
 	}}},
 	{"tag-copies-by-epoch", []edit{{
-		"internal/statemachine/host/held.go",
-		"		e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})\n",
-		"		for _, m := range fresh {\n			if isClientCall(m) {\n				e.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: [][]byte{m}}}})\n" +
-			"			} else {\n				e.env.Streams.Send(d.destination, grid.Restamp(nil, m, e.host.rows[s.id].Epoch+1))\n			}\n		}\n",
+		"internal/statemachine/host/departure/held.go",
+		"		e.env.Tell(d.Destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.Move), Messages: fresh}}})\n",
+		"		for _, m := range fresh {\n			if grid.Kind(m[0]) == grid.KindClientCall {\n				e.env.Tell(d.Destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.Move), Messages: [][]byte{m}}}})\n			} else {\n				e.env.Streams.Send(d.Destination, grid.Restamp(nil, m, s.(interface{ Epoch() grid.Epoch }).Epoch()+1))\n			}\n		}\n",
+	}, {
+		"internal/statemachine/host/departure/held.go",
+		"	\"meridian/internal/protocol/control\"\n",
+		"	\"meridian/internal/protocol/control\"\n	\"meridian/internal/protocol/grid\"\n",
+	}, {
+		"internal/statemachine/host/departures.go",
+		"func (s leaver) Freeze() {",
+		"func (s leaver) Epoch() grid.Epoch { return s.shard.host.rows[s.id].Epoch }\n\nfunc (s leaver) Freeze() {",
 	}}},
 	{"lose-the-originals-in-an-abort", []edit{{
-		"internal/statemachine/host/departure.go",
+		"internal/statemachine/host/departure/departure.go",
 		"		d.restoreOriginals()\n",
 		"",
 	}}},
 	{"leave-copies-out-of-a-checkpoint", []edit{{
-		"internal/statemachine/host/save_moves.go",
-		"Waiting: c.waiting.messages}",
+		"internal/statemachine/host/arrival/save.go",
+		"Waiting: c.waiting.Messages}",
 		"Waiting: nil}",
 	}}},
 	{"leave-originals-out-of-a-checkpoint", []edit{{
-		"internal/statemachine/host/save_moves.go",
-		"Copied: d.copied.messages,",
+		"internal/statemachine/host/departure/save.go",
+		"Copied: d.Copied.Messages,",
 		"Copied: nil,",
 	}}},
 	{"never-end-the-copies", []edit{{
-		"internal/statemachine/host/held.go",
+		"internal/statemachine/host/arrival/held.go",
 		"	c.ended = m.Last\n",
 		"",
 	}}},
@@ -345,9 +363,9 @@ var mutants = []mutant{
 		"		if overdue && k.flying < c.r.limits.FlightBytes.Get() {\n",
 	}}},
 	{"mirror-misses-deletes", []edit{{
-		"internal/statemachine/host/mirror.go",
-		"	m.open = store.AppendChange(m.open, key, value, present)\n",
-		"	if present {\n		m.open = store.AppendChange(m.open, key, value, present)\n	}\n",
+		"internal/statemachine/host/departure/mirror.go",
+		"	d.mirror.open = store.AppendChange(d.mirror.open, key, value, present)\n",
+		"	if present {\n		d.mirror.open = store.AppendChange(d.mirror.open, key, value, present)\n	}\n",
 	}}},
 	{"set-aside-nothing-of-a-running-checkpoint", []edit{{
 		"internal/storage/store/unwritten.go",
@@ -410,7 +428,7 @@ var mutants = []mutant{
 		"w.offset = max(w.offset, grid.Time(*observations.Wall).Sub(now));",
 	}}},
 	{"jump-on-the-replicas-word-alone", []edit{{
-		"internal/replica/wall.go",
+		"internal/replica/clocks/wall.go",
 		"	return w.heard.middle(kept) - steady",
 		"	return w.heard.replicas - steady",
 	}}},
@@ -420,18 +438,18 @@ var mutants = []mutant{
 		"t.env.Wall()",
 	}}},
 	{"take-over-without-a-copy", []edit{{
-		"internal/statemachine/host/copy.go",
+		"internal/statemachine/host/arrival/copy.go",
 		"	if !lacksAny {",
 		"	if true {",
 	}, {
-		"internal/statemachine/host/arrival.go",
+		"internal/statemachine/host/arrival/arrival.go",
 		"	if a.copy.state != copyVerified {",
 		"	if false {",
 	}}},
 	{"take-over-with-a-wrong-copy", []edit{{
-		"internal/statemachine/host/copy.go",
-		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; !matches {",
-		"	if a.copy.state, e.host.tasksChanged = copyVerified, true; false {",
+		"internal/statemachine/host/arrival/copy.go",
+		"	if a.copy.state, e.changed = copyVerified, true; !matches {",
+		"	if a.copy.state, e.changed = copyVerified, true; false {",
 	}}},
 	{"drop-inline-copies-unconfirmed", []edit{{
 		"internal/statemachine/host/calls/retained.go",
@@ -458,11 +476,11 @@ var wideMutants = []mutant{
 		"r.state.checkpoint",
 	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
-		"internal/statemachine/host/arrival.go",
+		"internal/statemachine/host/arrival/arrival.go",
 		"	if observations.Applied == 0 {\n		return\n	}\n",
 		"",
 	}, {
-		"internal/statemachine/host/arrival.go",
+		"internal/statemachine/host/arrival/arrival.go",
 		"t.index <= observations.Applied",
 		"t.index < e.env.Index",
 	}}},
@@ -515,13 +533,13 @@ var wideMutants = []mutant{
 		"clientLeft && served != nil",
 	}}},
 	{"charge-arriving-writes-to-nothing", []edit{{ // S3
-		"internal/statemachine/host/arrival.go",
-		"	if !e.host.mayGrowBy(len(m.Pairs)) {",
+		"internal/statemachine/host/arrival/arrival.go",
+		"	if !e.disk.MayGrowBy(len(m.Pairs)) {",
 		"	if false {",
 	}, {
-		"internal/statemachine/host/space.go",
-		"a.state < movestate.Prepared {",
-		"a.state < movestate.Verifying {",
+		"internal/statemachine/host/arrival/arrival.go",
+		"a.State < movestate.Prepared {",
+		"a.State < movestate.Verifying {",
 	}}},
 	{"lead-on-without-commits", []edit{{ // S6
 		"internal/replica/consensus/election.go",

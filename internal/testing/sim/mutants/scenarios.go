@@ -36,6 +36,8 @@ var scenarios = map[string]scenario{
 	"freeze-without-the-registrys-answer":    {simPackage, "TestAServiceIsNotFrozenJustAfterTheRegistryWentDown"},
 	"let-the-last-batch-speak-for-its-entry": {"./internal/statemachine/host", "TestNoBatchReachesTheIndexOfItsSeal"},
 	"instances-share-their-keys":             {simPackage, "TestClassSeeds"},
+	"grant-a-second-claim":                   {"./internal/statemachine/host", "TestAnOutageOfItsGroupCostsAClaimedRequestOneReview"},
+	"reject-after-a-silence":                 {"./internal/statemachine/host", "TestARequestThatASilentGatewayMayHaveSentIsLostAndNotRejected"},
 	"scan-beyond-an-instance":                {"./internal/statemachine/host", "TestAScanEndsWithItsInstance"},
 	"answer-another-instances-ticket":        {simPackage, "TestClassSeeds"},
 	"keep-a-destroyed-instances-work":        {simPackage, "TestClassSeeds"},

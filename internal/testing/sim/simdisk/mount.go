@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian/internal/replica"
+	"meridian/internal/replica/datadir"
 )
 
 // A mount is one life's view of a disk.
@@ -48,7 +48,7 @@ func (m mount) OpenDir(name string) (vfs.File, error) { return m.watch(name)(m.F
 // watch passes the syncs of the log's files and folder through BeforeSync.
 func (m mount) watch(name string) func(vfs.File, error) (vfs.File, error) {
 	return func(file vfs.File, err error) (vfs.File, error) {
-		if m.PathBase(name) == replica.ProbeFile { // a fault that waits for a sync is meant for the log's
+		if m.PathBase(name) == datadir.ProbeFile { // a fault that waits for a sync is meant for the log's
 			return file, err
 		}
 		if err == nil && strings.HasPrefix(name, logDir) {
