@@ -10,4 +10,4 @@
 
 **What it costs.** Nothing.
 
-**The tests.** `TestADiskFromBeforeTwoRolloutsCatchesUp` (`e2e/upgrade`) and `TestAMendedBuildTakesThePlaceOfOneThatCouldNotRun` (`node/rollout`).
+**The tests.** `TestADiskFromBeforeSeveralRolloutsCatchesUp` (`e2e/upgrade`) and `TestAMendedBuildTakesThePlaceOfOneThatCouldNotRun` (`node/rollout`).

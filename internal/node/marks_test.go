@@ -59,8 +59,8 @@ func TestDataOfAnotherReplicaOrBuildIsRefusedAndLeftUntouched(t *testing.T) {
 		"another grid's":  {func(m, _, _, o marks) error { return swap(m.data, o.data) }, "belongs to replica-0-0-"},
 		"only its log":    {func(m, _, o, _ marks) error { return swap(m.data+"/log", o.data+"/log") }, "belongs to replica-1-0-"},
 		"unmarked":        {func(m, _, _, _ marks) error { return remark(m, "") }, "(formats unnamed) is older than this build"},
-		"older":           {func(m, _, _, _ marks) error { return remark(m, "formats-26.7.19.6.6.4") }, "(formats 26.7.19.6.6.4) is older than this build"},
-		"too old":         {func(m, _, _, _ marks) error { return remark(m, "formats-25.7.19.6.6.4") }, formats.ErrTooOld.Error()},
+		"older":           {func(m, _, _, _ marks) error { return remark(m, "formats-27.8.20.7.6.4") }, "(formats 27.8.20.7.6.4) is older than this build"},
+		"too old":         {func(m, _, _, _ marks) error { return remark(m, "formats-26.7.19.6.6.4") }, formats.ErrTooOld.Error()},
 		"newer":           {func(m, _, _, _ marks) error { return remark(m, "formats-999.1") }, "is older than the data"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,11 +22,11 @@ import (
 // Current is the set of this build.
 var Current versions.Set = slices.Concat(machine.Formats, host.Formats, registry.Formats, store.Formats, wal.Formats)
 
-// lastRelease is the set of 4810e2f4, the oldest build that this one takes a grid over from.
-var lastRelease = versions.Set{26, 7, 19, 6, 6, 4}
+// lastRelease is the set of 409739d9, the oldest build that this one takes a grid over from.
+var lastRelease = versions.Set{27, 8, 20, 7, 6, 4}
 
 // ErrTooOld says what to do with a grid that is older than that.
-var ErrTooOld = errors.New("this build takes over only a grid of the release 4810e2f4 or later. First run `meridian rollout` with " +
+var ErrTooOld = errors.New("this build takes over only a grid of the release 409739d9 or later. First run `meridian rollout` with " +
 	`that release's program, and then with this one: see "From an older release" in docs/upgrading.md`)
 
 // TooOld reports whether a grid or a disk with these formats must first be taken to the last release. The empty set is not known to be.

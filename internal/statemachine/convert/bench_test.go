@@ -12,7 +12,7 @@ import (
 func BenchmarkALargeGroup(b *testing.B) {
 	const own, all = 10_000, 30_000
 	zeros := func(to []byte, count int) []byte { return append(to, make([]byte, count)...) }
-	s := &sample{Saved: zeros([]byte{hostFormat.old}, 7)}
+	s := &sample{Saved: zeros([]byte{format26.host}, 7)}
 	for id := range uint32(own) {
 		s.Saved = zeros(wire.Uint(s.Saved, id+1), 38)
 	}
@@ -24,7 +24,7 @@ func BenchmarkALargeGroup(b *testing.B) {
 		b.StopTimer()
 		disk := s.disk(b)
 		b.StartTimer()
-		_, _, err := State(lastRelease, 0, disk, append(emptyMachine(), s.Saved...))
+		_, _, err := State(formatsOf26, 0, disk, append(emptyMachine(), s.Saved...))
 		check(b, err)
 	}
 }

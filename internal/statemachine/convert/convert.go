@@ -8,64 +8,73 @@
 package convert
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
-	"meridian/internal/statemachine/layout"
-	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/storage/store"
 )
 
-// A version is that of one part's layout, as the releases have it and as this package writes it.
-type version struct{ old, new byte }
+// layouts has the versions of a machine's, a host's and the registry's checkpoint. They follow an entry's in a set of formats.
+type layouts struct{ machine, host, registry byte }
 
-var machineFormat, hostFormat, registryFormat = version{7, 8}, version{19, 20}, version{6, 7}
+var (
+	format26 = layouts{7, 19, 6} // and 25
+	format27 = layouts{8, 20, 7}
+	present  = layouts{8, 21, 8}
+)
 
 // oldestEntryFormat is that of the first release with backups. Since then only checkpoints have changed their layout.
 const oldestEntryFormat = 25
 
-// hasLayouts compares the versions that follow an entry's in a set of formats.
-func hasLayouts(set []int, machine, host, registry byte) bool {
-	return len(set) > 3 && slices.Equal(set[1:4], []int{int(machine), int(host), int(registry)})
+func (l layouts) areOf(set []int) bool {
+	return len(set) > 3 && set[0] >= oldestEntryFormat && slices.Equal(set[1:4], []int{int(l.machine), int(l.host), int(l.registry)})
 }
 
-func isPresent(set []int) bool {
-	return hasLayouts(set, machineFormat.new, hostFormat.new, registryFormat.new)
+// A checkpoint is a group's saved state, on its way from one release's layouts to the next.
+type checkpoint struct {
+	group   grid.GroupID
+	store   *store.Store
+	machine []byte // without its format
+	logic   []byte // the host's or the registry's
+	digest  uint64 // of what the steps have made that replicas must agree on
+}
+
+// A step takes a checkpoint to the layouts of the next step, and the last takes it to the present ones.
+type step struct {
+	from    layouts
+	convert func(*checkpoint) error
+}
+
+var steps = []step{{format26, from26}, {format27, from27}}
+
+func firstStep(from []int) int {
+	return slices.IndexFunc(steps, func(s step) bool { return s.from.areOf(from) })
 }
 
 // Reads reports whether State takes the checkpoints of these formats.
-func Reads(from []int) bool {
-	released := hasLayouts(from, machineFormat.old, hostFormat.old, registryFormat.old) && from[0] >= oldestEntryFormat
-	return released || isPresent(from)
-}
+func Reads(from []int) bool { return firstStep(from) >= 0 || present.areOf(from) }
 
 // State is a machine.Converter.
 func State(from []int, group grid.GroupID, s *store.Store, saved []byte) (converted []byte, digest uint64, err error) {
-	if isPresent(from) { // only what an entry does has changed
+	if present.areOf(from) { // only what an entry does has changed
 		return saved, 0, nil
 	}
-	r := wire.Read(saved)
-	if !Reads(from) || r.Uint() != uint64(machineFormat.old) {
+	r, first := wire.Read(saved), firstStep(from)
+	if first < 0 || r.Uint() != uint64(steps[first].from.machine) {
 		return nil, 0, errors.New("this build has no reader for the checkpoint")
 	}
-	head := same(&r, skipMachine)
-	logic := r.Rest()
-	if err := cmp.Or(r.Err(), convertCuts(s, head)); err != nil {
-		return nil, 0, err
+	c := &checkpoint{group: group, store: s, machine: same(&r, skipMachine)}
+	if c.logic = r.Rest(); r.Err() != nil {
+		return nil, 0, r.Err()
 	}
-	converted = append([]byte{machineFormat.new}, head...)
-	if group == grid.Registry {
-		return convertRegistry(converted, logic)
+	for _, step := range steps[first:] {
+		if err := step.convert(c); err != nil {
+			return nil, 0, err
+		}
 	}
-	return convertHost(converted, s, logic)
+	return slices.Concat([]byte{present.machine}, c.machine, c.logic), c.digest, nil
 }
 
 // same returns the bytes that skip has read: those of fields whose layout has not changed.
@@ -117,52 +126,4 @@ func skipStream(r *wire.Reader) {
 			skipPiece()
 		}
 	}
-}
-
-func convertCuts(s *store.Store, machine []byte) error {
-	const space, key = 340, "cuts"
-	value, ok := s.Get(space, []byte(key))
-	if !ok {
-		return nil
-	}
-	r := wire.Read(value)
-	cuts := &layout.Cuts{Last: r.Uint(), Losses: readRestore(&r, machine)}
-	s.Set(space, []byte(key), control.Append(nil, cuts))
-	return r.Err()
-}
-
-// readRestore returns nil for a grid that was never restored. One that was goes on trusting its clocks. If it still refuses the old grid's
-// stamps, it refuses the same ones from now on.
-func readRestore(r *wire.Reader, machine []byte) *control.Losses {
-	const heededFor, stampLead = int64(5 * time.Minute), int64(time.Minute)
-	lastStamp, steady, founder := int64(r.Uint()), int64(r.Uint()), r.More() && r.Bool()
-	unwaited, losses := int64(0), new(control.Losses)
-	if r.More() { // format 26 has added these
-		unwaited, losses.EraSeries = int64(r.Uint()), r.Uint()
-	}
-	head := wire.Read(machine)
-	_, now, _, wallOffset := head.Uint(), int64(head.Uint()), head.Fixed(), int64(head.Uint())
-	if founder {
-		lastStamp = max(lastStamp, steady+wallOffset)
-	}
-	if lastStamp != 0 && now-steady <= heededFor+unwaited {
-		losses.Restore = &control.Loss{At: lastStamp + unwaited - stampLead, Steady: steady}
-	}
-	if losses.EraSeries == 0 && losses.Restore == nil {
-		return nil
-	}
-	return losses
-}
-
-// convertRegistry needs no reader of its own: the registry has always saved messages of protobuf.
-func convertRegistry(b, saved []byte) (converted []byte, digest uint64, err error) {
-	state := new(record.State)
-	if err := proto.Unmarshal(saved, state); err != nil {
-		return nil, 0, err
-	}
-	if state.Format != uint32(registryFormat.old) {
-		return nil, 0, fmt.Errorf("the registry's state has the format %d", state.Format)
-	}
-	state.Format, state.LossesUntold = uint32(registryFormat.new), true
-	return control.Append(b, state), 0, nil
 }

@@ -23,7 +23,7 @@ import (
 	"meridian/internal/storage/store"
 )
 
-var lastRelease = []int{26, 7, 19, 6, 6, 4}
+var formatsOf26 = []int{26, 7, 19, 6, 6, 4}
 
 // A sample is a host in a state that is too rare for the recordings of whole grids. It is named for that state.
 // The encoders of 4810e2f4 have written Saved and Pairs, and the live ones of format 20 have written Want from the same host.
@@ -76,7 +76,7 @@ func (s *sample) disk(t testing.TB) *store.Store {
 	return disk
 }
 
-func emptyMachine() []byte { return append([]byte{machineFormat.old}, make([]byte, 2+8+4+1)...) }
+func emptyMachine() []byte { return append([]byte{format26.machine}, make([]byte, 2+8+4+1)...) }
 
 // split takes a host's checkpoint of the present format apart.
 func split(t *testing.T, saved []byte) (*layout.Host, []byte) {
@@ -91,7 +91,7 @@ func TestAHostOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 		var h *host.Host
 		var converted []byte
 		build := machine.Build{Formats: []int{27}, Convert: State}
-		_, err := build.Rehearse(lastRelease, s.Group, disk, &(*limits.Set)(nil).OrDefault().Shared, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
+		_, err := build.Rehearse(formatsOf26, s.Group, disk, &(*limits.Set)(nil).OrDefault().Shared, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
 			converted = saved
 			h, err = host.Load(env, saved, func([]byte) (sandbox.Program, error) { return nil, fs.ErrNotExist })
 			return h, err
@@ -148,7 +148,7 @@ func TestACheckpointThatIsCutShortIsRefused(t *testing.T) {
 		check(t, proto.Unmarshal(s.Want, want))
 		whole := append(emptyMachine(), s.Saved...)
 		for length := range len(whole) - len(want.Condemned) {
-			if _, _, err := State(lastRelease, s.Group, disk, whole[:length]); err == nil {
+			if _, _, err := State(formatsOf26, s.Group, disk, whole[:length]); err == nil {
 				t.Fatalf("%d bytes of %d were converted", length, len(whole))
 			}
 		}
@@ -157,7 +157,7 @@ func TestACheckpointThatIsCutShortIsRefused(t *testing.T) {
 
 // A format can't be raised without a conversion.
 func TestThisPackageWritesThePresentLayouts(t *testing.T) {
-	if present := slices.Concat(machine.Formats, host.Formats, registry.Formats); !isPresent(present) {
-		t.Errorf("this build has the formats %v", present)
+	if set := slices.Concat(machine.Formats, host.Formats, registry.Formats); !present.areOf(set) {
+		t.Errorf("this build has the formats %v", set)
 	}
 }

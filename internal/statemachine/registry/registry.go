@@ -41,7 +41,7 @@ import (
 	"meridian/internal/storage/store"
 )
 
-const stateFormat = 7
+const stateFormat = 8
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}

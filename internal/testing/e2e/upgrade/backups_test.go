@@ -15,7 +15,7 @@ func TestTheSecondReleasesProgramTakesNoBackupAfterTheRollouts(t *testing.T) {
 	g := startGrid(t, builds{release: buildOf(t, secondRelease), present: gridtest.Binary(t)}, "up --detach --port 0 --groups 1 --replicas 1")
 	g.run(g.release, "backup %s", place)
 	g.run(g.present, "backup %s", place)
-	g.run(last, "rollout")
+	g.rollOutReleasesAfter(25)
 	g.rollOut()
 	g.fails("restart the schedule", g.release, "backup %s --keep 1", place)
 	g.run(last, "backup %s", place) // a schedule that nobody has restarted

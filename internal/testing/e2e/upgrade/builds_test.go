@@ -17,9 +17,21 @@ const (
 	root = "../../../.."
 	// releasePin is the file that names the last release.
 	releasePin = "deploy/release-commit"
-	// firstRelease can't switch to another build. firstsBridge has its formats and can: the last release takes it there first.
-	firstRelease, firstsBridge, secondRelease = "d62a20c", "adc533b1", "a3ed2929"
+	// firstRelease can't switch to another build. firstsBridge has its formats and can: the third release takes it there first.
+	firstRelease, firstsBridge                 = "d62a20c", "adc533b1"
+	secondRelease, thirdRelease, fourthRelease = "a3ed2929", "4810e2f4", "409739d9"
 )
+
+// releaseOf has each release by the format of its entries.
+var releaseOf = map[int]string{24: firstRelease, 25: secondRelease, 26: thirdRelease, 27: fourthRelease}
+
+// rollOutReleasesAfter takes a grid of the given format to the last release, one release at a time.
+func (g *oldGrid) rollOutReleasesAfter(format int) {
+	for next := format + 1; releaseOf[next] != ""; next++ {
+		g.run(buildOf(g.T, releaseOf[next]), "rollout")
+		g.rollouts++
+	}
+}
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
 

@@ -12,7 +12,7 @@ import (
 
 // These are the steps of "From an older release" in docs/upgrading.md.
 func TestTheFirstReleaseIsUpgradedByWayOfTheLast(t *testing.T) {
-	first, bridge, last := buildOf(t, firstRelease), buildOf(t, firstsBridge), buildOf(t, pinned(t, releasePin))
+	first, bridge, third := buildOf(t, firstRelease), buildOf(t, firstsBridge), buildOf(t, thirdRelease)
 	g := startGrid(t, builds{release: first, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 2 --replicas 3")
 	l := g.deployLedgers(2, 2)
 	d := l.runUpDebts(5)
@@ -22,7 +22,9 @@ func TestTheFirstReleaseIsUpgradedByWayOfTheLast(t *testing.T) {
 	g.fails(formats.ErrTooOld.Error(), g.present, "up --detach")
 	g.fails(formats.ErrTooOld.Error(), g.present, "node %s", filepath.Dir(g.local.Group(0)[0].LogPath()))
 
-	g.run(last, "rollout --via %s", bridge)
+	g.run(third, "rollout --via %s", bridge)
+	g.wantTooOld()
+	g.rollOutReleasesAfter(26)
 	g.rollOut()
 	g.awaitPresentBuild()
 	l.collectReplies(d)

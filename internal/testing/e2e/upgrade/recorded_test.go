@@ -40,8 +40,7 @@ func TestRecordedDisksOpen(t *testing.T) {
 		g.setClocks(time.Until(r.Crashed)) // so that sessions and deferred replies have not expired
 		if formats.TooOld(r.formats()) {
 			g.wantTooOld()
-			g.run(buildOf(t, pinned(t, releasePin)), "rollout")
-			g.rollouts++
+			g.rollOutReleasesAfter(r.formats()[0])
 		}
 		if g.release == g.present {
 			g.run(g.present, "up --detach")
@@ -83,7 +82,7 @@ func TestAGroupIsRevivedFromRecordedBackups(t *testing.T) {
 func TestRecordedExportsAreImported(t *testing.T) {
 	present := gridtest.Binary(t)
 	g := startSmallGrid(t, present)
-	for _, release := range []string{firstRelease, secondRelease, "4810e2f4"} {
+	for _, release := range releaseOf {
 		path, err := filepath.Abs(filepath.Join("testdata/recorded", release+".export"))
 		g.must(err)
 		g.run(present, "import %s --address door-%s --group 0", path, release)
@@ -121,6 +120,17 @@ func (r recording) audit(g *oldGrid, tenantsCalls int) {
 	if r.Imported != "" {
 		g.awaitCount(r.Imported, "calls", 1)
 		g.fails("deleted", g.present, "call %s get calls", r.Deleted)
+	}
+	if r.Instance != "" {
+		if posts := strings.TrimSpace(g.run(g.present, "call %s post second", r.Instance)); posts != "2" {
+			g.Errorf("%s counts %s posts with its second", r.Instance, posts)
+		}
+		if events := g.run(g.present, "listen %s posts --after 0 --count 2", r.Instance); !strings.Contains(events, "first") || !strings.Contains(events, "second") {
+			g.Errorf("the events of %s are:\n%s", r.Instance, events)
+		}
+		if allowed := g.run(g.present, "egress list"); !strings.Contains(allowed, r.Host) {
+			g.Errorf("%s is no longer allowed:\n%s", r.Host, allowed)
+		}
 	}
 	if tenants := g.run(g.present, "tenant list"); !strings.Contains(tenants, "acme") {
 		g.Errorf("the tenant has gone:\n%s", tenants)

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,6 +27,8 @@ type recording struct {
 	Moves     []uint64
 	// Imported is a copy of tenantsLedger after its first call, and Deleted is no more. The first recording has neither.
 	Imported, Deleted string
+	// Instance is of a tenant's class, and has published one event. That tenant may send requests to Host. Recordings have both from format 27 on.
+	Instance, Host string
 
 	path string
 	dir  string // where it has been unpacked
@@ -61,10 +62,16 @@ func record(t *testing.T) {
 		g.run(g.present, "import %s --address %s --group 0", export, address)
 	}
 	g.run(g.present, "delete acme:%s", deleted)
+	const instance, host = "zeta:board@ann", "pay.example:443"
+	g.run(g.present, "tenant create zeta --requests 10")
+	g.run(g.present, "egress allow %s --tenant zeta", host)
+	g.run(g.present, "deploy %s --class zeta:board --partitions 2", code)
+	g.call(instance, "post", "first")
 	for _, n := range append(g.local.Group(0), g.local.Group(1)...) {
 		g.must(n.DelayFlushes(20 * time.Millisecond)) // or a move's phases would be too short to catch
 	}
 	r := recording{Addresses: l.addresses, Sums: l.sums, Debts: l.runUpDebts(5), Moves: l.holdMovesInEachPhase(), Imported: imported, Deleted: "acme:" + deleted}
+	r.Instance, r.Host = instance, host
 	g.run(g.present, "backup %s", filepath.Join(dir, recordedBackup))
 	g.call(tenantsLedger, "add", "calls")
 	g.crash()
@@ -106,15 +113,10 @@ func (r recording) formats() versions.Set {
 
 func (r recording) isPresent() bool { return r.path == recordingPath(formats.Current.String()) }
 
-// program returns a build that can run the recording's logs: this one, or else that of the commit that has recorded them.
+// program returns a build that can run the recording's logs: this one, or else the release of its formats.
 func (r recording) program(t *testing.T) string {
 	if r.isPresent() {
 		return gridtest.Binary(t)
 	}
-	needHistory(t)
-	commit, err := exec.Command("git", "log", "-1", "--format=%H", "--", r.path).Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return buildOf(t, strings.TrimSpace(string(commit)))
+	return buildOf(t, releaseOf[r.formats()[0]])
 }

@@ -46,15 +46,15 @@ func greeter(t *testing.T) string {
 	return path
 }
 
-func TestADiskFromBeforeTwoRolloutsCatchesUp(t *testing.T) {
-	second, last := buildOf(t, secondRelease), buildOf(t, pinned(t, releasePin))
+func TestADiskFromBeforeSeveralRolloutsCatchesUp(t *testing.T) {
+	second := buildOf(t, secondRelease)
 	g := startGrid(t, builds{release: second, present: gridtest.Binary(t)}, "up --detach --port 0 --groups 1 --replicas 3")
 	g.run(second, "deploy %s --address door", greeter(t))
 	group := g.local.Group(0)
 	g.must(group[1].CopyDisk())
 	g.call("door", "greet", "ann")
 	g.wantTooOld()
-	g.run(last, "rollout")
+	g.rollOutReleasesAfter(25)
 	g.rollOut()
 	g.must(errors.Join(group[1].Rewind(), group[1].Restart()))
 	g.awaitPresentBuild()

@@ -1,4 +1,4 @@
-// The methods of ../ledger that a recording uses. That module has 2 MB, and a recording holds it six times.
+// The methods of ../ledger that a recording uses, and one that publishes. That module has 2 MB, and a recording holds it six times.
 
 #include <stddef.h>
 #include <stdint.h>
@@ -16,6 +16,7 @@ IMPORT(defer) int64_t defer(void);
 IMPORT(reply_to) int32_t reply_to(int64_t ticket, BYTES);
 IMPORT(set_timer) void set_timer(BYTES, int64_t time, BYTES, BYTES);
 IMPORT(cancel_timer) void cancel_timer(BYTES);
+IMPORT(publish) int32_t publish(BYTES, BYTES);
 
 enum { METHOD, SELF, CALLER, CONTEXT, BODY, FIELDS };
 enum { MILLISECOND = 1000000 };
@@ -82,6 +83,10 @@ static const char *run(const char *method, const char *context, char *body) {
     return value(body);
   } else if (equal(method, "add")) {
     return count(body);
+  } else if (equal(method, "post")) {
+    char *n = count("posts");
+    must(publish(TEXT("posts"), TEXT(body)));
+    return n;
   } else if (equal(method, "relay")) {
     char *its_method = cut(body), *its_body = cut(its_method);
     send(body, its_method, its_body, "relayed", decimal(defer()));

@@ -20,9 +20,9 @@ type hostState struct {
 	agreed *xxh3.Hasher
 }
 
-func convertHost(b []byte, s *store.Store, saved []byte) (converted []byte, digest uint64, err error) {
+func convertHost(s *store.Store, saved []byte) (converted []byte, digest uint64, err error) {
 	r := wire.Read(saved)
-	if format := r.Uint(); format != uint64(hostFormat.old) {
+	if format := r.Uint(); format != uint64(format26.host) {
 		return nil, 0, fmt.Errorf("the host's state has the format %d", format)
 	}
 	h := hostState{Host: new(layout.Host), agreed: xxh3.New()}
@@ -32,7 +32,7 @@ func convertHost(b []byte, s *store.Store, saved []byte) (converted []byte, dige
 	}
 	const watchSpace = 1600 // of the clock that deferred replies had
 	s.Unset(watchSpace, []byte("watch"))
-	b = wire.Bytes(append(b, hostFormat.new), control.Append(nil, h.Host))
+	b := wire.Bytes([]byte{format27.host}, control.Append(nil, h.Host))
 	return append(b, h.rest...), h.agreed.Sum64(), nil
 }
 
