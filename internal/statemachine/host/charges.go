@@ -69,12 +69,11 @@ func (s *service) waitsForStore() bool {
 	return s.shard.limits.WriteBurst.Exceeded(s.writtenBy.Sub(s.shard.env.Now))
 }
 
-// bill returns what a step that has used this much fuel is charged.
+// bill returns what a step that has used this much fuel is charged, and counts its load.
 func (w *shard) bill(s *service, used int64) int64 {
 	if used == 0 {
 		return 0
 	}
-	s.meter.work += used
 	now, charge := w.env.Now, used
 	if s.factor > 0 {
 		charge *= max(1, s.factor>>(now.Sub(s.factorAt)/w.limits.FactorHalfLife.Use()))
@@ -83,11 +82,21 @@ func (w *shard) bill(s *service, used int64) int64 {
 		s.slowUntil = max(s.slowUntil, now.Add(min(took, timeOf(sandbox.MaxFuel))*time.Duration(w.limits.SlowSteps.Use())))
 		w.slowUntil = max(w.slowUntil, s.slowUntil)
 	}
+	load := used
 	if w.watch != nil {
-		w.time(s, used, charge)
+		load = loadOf(used, charge, w.time(s, used, charge))
 	}
+	s.meter.work, s.meter.fuel = s.meter.work+used, s.meter.fuel+load
 	return charge
 }
+
+// loadOf returns what a step counts in its service's load. A charge that is multiplied is a guess, which one long step can have caused,
+// and a plan must not move a quiet service for that. So the surcharge counts only as far as this step too has taken longer than any may.
+func loadOf(used, charge int64, took time.Duration) int64 {
+	return min(charge, used+max(0, fuel(took-allowedFor(used))))
+}
+
+func allowedFor(used int64) time.Duration { return tolerance*timeOf(used) + lapSlack }
 
 // isLong reports whether so much fuel is long for a step of this entry. A leader allows an entry more when it finds
 // that work takes less time than it is charged.
@@ -148,14 +157,14 @@ const (
 	maxFactor = 1 << 10
 )
 
-// time notes how long the last step took.
-func (w *shard) time(s *service, used, charge int64) {
+// time notes how long the last step took, and returns that.
+func (w *shard) time(s *service, used, charge int64) time.Duration {
 	t, least := &s.meter.timing, &w.limits.LeastOvertime
-	lap := w.watch.Lap(tolerance*timeOf(charge) + lapSlack)
+	lap := w.watch.Lap(allowedFor(used))
 	t.took, t.longest = t.took+lap, max(t.longest, lap-timeOf(charge))
 	t.priced, t.charged = t.priced+timeOf(used), t.charged+timeOf(charge)
 	if !least.Reached(t.took - tolerance*t.charged) {
-		return
+		return lap
 	}
 	// One hitch in a service that has hardly run says little about its next step, so the factor is damped.
 	factor := t.took / (t.priced + least.Get()/4 + 1)
@@ -165,6 +174,7 @@ func (w *shard) time(s *service, used, charge int64) {
 		s.unlogged = holdUp{o, w.env.Now}
 	}
 	t.charged, t.longest = t.took, 0
+	return lap
 }
 
 // A holdUp is a step so long that the leader may have lost its office before it could log that. So every replica that has
