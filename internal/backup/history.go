@@ -2,8 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -14,8 +17,60 @@ import (
 // A restore begins a new history, which shares the old one only up to its backup. The place may hold later backups of the old one,
 // and those of other restored grids. They have states that this grid has never had.
 
+// An Origin is a backup that a grid was restored from, as a manifest names it.
+type Origin struct {
+	ID      string    `json:"id"`
+	Began   time.Time `json:"began"`
+	History string    `json:"history,omitempty"`
+	Cut     uint64    `json:"cut,omitempty"`
+}
+
+func (o Origin) message() *apiv1.BackupOrigin {
+	return &apiv1.BackupOrigin{Backup: &apiv1.FinishedBackup{Id: o.ID, Began: timestamppb.New(o.Began)}, History: o.History, Cut: o.Cut}
+}
+
 func (m *Manifest) origin() *apiv1.BackupOrigin {
-	return &apiv1.BackupOrigin{Backup: &apiv1.FinishedBackup{Id: m.ID, Began: timestamppb.New(m.Began)}, History: m.History, Cut: m.Cut}
+	return Origin{m.ID, m.Began, m.History, m.Cut}.message()
+}
+
+func originsOf(own *apiv1.BackupStatus) (origins []Origin) {
+	for _, o := range own.Origins {
+		origins = append(origins, Origin{o.Backup.GetId(), o.Backup.GetBegan().AsTime(), o.History, o.Cut})
+	}
+	return origins
+}
+
+// isRivalOf reports whether a backup is of another history than a second one, and holds states that the second's grid has never had.
+// Nothing in a place says which of two such grids is the real one, and which a drill.
+func (m *Manifest) isRivalOf(other *Manifest) bool {
+	past := &apiv1.BackupStatus{Grid: other.Grid, History: other.History}
+	for _, o := range other.Origins {
+		past.Origins = append(past.Origins, o.message())
+	}
+	return m.LineageIn(past) == LeftBehind
+}
+
+// FindToRestore is Find, but it doesn't take the newest backup for "" if that has a rival.
+func FindToRestore(ctx context.Context, p place.Place, id string) (*Manifest, error) {
+	newest, err := Find(ctx, p, id)
+	if err != nil || id != "" {
+		return newest, err
+	}
+	ids, err := listIDs(ctx, p, manifestFolder)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range slices.Backward(ids) {
+		switch m, err := readManifest(ctx, p, manifestFolder, o.Name); {
+		case errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist): // it can't be the one that is meant
+		case err != nil:
+			return nil, err
+		case m.isRivalOf(newest):
+			return nil, fmt.Errorf("%v holds the backups of two histories, as when a restored grid has run beside the first. "+
+				"The newest of one is %s, and of the other %s. Name the one that you mean with --id", p, newest.ID, m.ID)
+		}
+	}
+	return newest, nil
 }
 
 // A Lineage says whether a backup holds a state that a grid has had.

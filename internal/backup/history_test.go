@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -92,5 +93,71 @@ func TestALaterRestoreVouchesForNoOtherBackupOfAnEarlierRelease(t *testing.T) {
 		if (err == nil) != (from == old) || err != nil && !strings.Contains(err.Error(), "may have left it behind") {
 			t.Errorf("after a restore from %s, the error is %v", from.ID, err)
 		}
+	}
+}
+
+// A namedGrid has a history, and counts its cuts.
+type namedGrid struct {
+	fakeGrid
+	status *apiv1.BackupStatus
+}
+
+func newNamedGrid(history string, restoredFrom ...*Manifest) namedGrid {
+	g := namedGrid{edition(1), &apiv1.BackupStatus{Grid: "fake", History: history}}
+	for _, m := range restoredFrom {
+		g.status.Origins, g.status.LastCut = append(g.status.Origins, m.origin()), m.Cut
+	}
+	return g
+}
+
+func (g namedGrid) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
+	r, err := g.fakeGrid.Backup(ctx, q)
+	r.Status = g.status
+	return r, err
+}
+
+// backUp takes a backup, and prunes all but so many. It returns that, and the numbers of those that are left.
+func (g namedGrid) backUp(t *testing.T, p place.Place, keep int) (*Manifest, string) {
+	g.status.LastCut++
+	m := must(Take(t.Context(), g, p, Options{Workers: 1, ChunkBytes: 100}))
+	must(PruneAfter(t.Context(), p, m.ID, keep, time.Now()))
+	var left []int
+	for _, e := range checkAllWhole(t, p) {
+		left = append(left, numberOf(e.ID))
+	}
+	return m, fmt.Sprint(left)
+}
+
+// L4011.
+func TestADrillNeitherPrunesNorReplacesTheBackupsOfAGridThatGoesOn(t *testing.T) {
+	p, first := new(place.Memory), newNamedGrid("first")
+	first.backUp(t, p, 9)
+	origin, _ := first.backUp(t, p, 9)
+	drill := newNamedGrid("drill", origin)
+	latest, _ := first.backUp(t, p, 9)
+	drill.backUp(t, p, 1)
+	if _, left := drill.backUp(t, p, 1); left != "[1 2 3 5]" {
+		t.Errorf("the drill has left %s", left)
+	}
+	if _, err := FindToRestore(t.Context(), p, ""); err == nil || !strings.Contains(err.Error(), latest.ID) || !strings.Contains(err.Error(), "--id") {
+		t.Errorf("with no choice, the error is %v", err)
+	}
+	if m := must(FindToRestore(t.Context(), p, "3")); m.ID != latest.ID {
+		t.Errorf("the third is %s", m.ID)
+	}
+	if _, left := first.backUp(t, p, 1); left != "[5 6]" {
+		t.Errorf("the first grid has left %s", left)
+	}
+}
+
+func TestARestoredGridLeavesTheGridBeforeItsNewestBackup(t *testing.T) {
+	p, first := new(place.Memory), newNamedGrid("first")
+	first.backUp(t, p, 9)
+	origin, _ := first.backUp(t, p, 9)
+	restored := newNamedGrid("restored", origin)
+	restored.backUp(t, p, 1)
+	latest, left := restored.backUp(t, p, 1)
+	if m := must(FindToRestore(t.Context(), p, "")); left != "[2 4]" || m.ID != latest.ID {
+		t.Errorf("%s are left, and a restore takes %s", left, m.ID)
 	}
 }

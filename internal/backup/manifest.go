@@ -57,6 +57,7 @@ type Manifest struct {
 	Groups   []Group   `json:"groups"`   // in order, and so the registry last
 	Retired  []uint32  `json:"retired,omitempty"`
 	History  string    `json:"history,omitempty"` // see history.go
+	Origins  []Origin  `json:"origins,omitempty"` // oldest first. A backup before format 28 names none
 	Cut      uint64    `json:"cut,omitempty"`
 	Version  uint64    `json:"version,omitempty"` // of the registry's table when it began. A grid before format 26 didn't say
 }

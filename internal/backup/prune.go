@@ -21,7 +21,7 @@ type Pruned struct {
 }
 
 // Prune removes all backups before the newest few that List finds whole, and then every object that no backup needs.
-// It spares those that are in use or of another grid, and removes none until it has read all of a newer one.
+// It spares those that are in use or that another grid may need, and removes none until it has read all of a newer one.
 func Prune(ctx context.Context, p place.Place, keep int, now time.Time) (Pruned, error) {
 	return PruneAfter(ctx, p, "", keep, now)
 }
@@ -49,7 +49,7 @@ func PruneAfter(ctx context.Context, p place.Place, taken string, keep int, now 
 		return done, err
 	}
 	listed := len(entries)
-	entries = ofOneGrid(entries, taken)
+	entries = prunable(entries, taken)
 	done.Kept = listed - len(entries)
 	v, needsProof := newVerifier(p, stored), len(entries) > keep
 	for _, e := range slices.Backward(entries) {
@@ -72,18 +72,29 @@ func PruneAfter(ctx context.Context, p place.Place, taken string, keep int, now 
 	return done, err
 }
 
-// ofOneGrid leaves out the backups of other grids than that of the one taken, or else of the newest.
-func ofOneGrid(entries []Entry, taken string) []Entry {
-	var own string
+// prunable returns the backups that count for the grid of the one taken, or else of the newest: those of its own past. The grid that it was
+// restored from may still run, and need its backups. So that one keeps its newest whole backup, and all of them if it has gone on since.
+func prunable(entries []Entry, taken string) []Entry {
+	var own *Manifest
+	newestOf := map[string]string{} // by history
 	for _, e := range entries {
-		if e.Manifest != nil {
-			own = e.Manifest.Grid
+		if e.Manifest != nil && (own == nil || own.ID != taken) {
+			own = e.Manifest
 		}
-		if e.ID == taken {
-			break
+		if e.Manifest != nil && e.Damage == "" {
+			newestOf[e.Manifest.History] = e.ID
 		}
 	}
-	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Manifest != nil && e.Manifest.Grid != own })
+	goesOn := map[string]bool{}
+	for _, e := range entries {
+		if m := e.Manifest; m != nil && m.History != own.History && m.isRivalOf(own) {
+			goesOn[m.History] = true
+		}
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool {
+		m := e.Manifest
+		return m != nil && (m.isRivalOf(own) || goesOn[m.History] || m.History != own.History && m.History != "" && newestOf[m.History] == m.ID)
+	})
 }
 
 // freeUnneeded deletes those of a stock's objects that no backup needs.

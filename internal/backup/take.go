@@ -98,7 +98,7 @@ func take(ctx context.Context, g Grid, p place.Place, o Options, nonce string, l
 	m := &Manifest{
 		ID: newID(last+1, begun.Now.AsTime(), nonce), Grid: begun.Status.Grid, Began: begun.Now.AsTime(),
 		Formats: begun.Formats, Replicas: int(begun.Replicas), Retired: begun.Retired, History: begun.Status.History, Cut: begun.Status.LastCut,
-		Version: begun.Version,
+		Version: begun.Version, Origins: originsOf(begun.Status),
 	}
 	defer unmark(ctx, p, m.ID)
 	if err := mark(ctx, p, m.ID, parent); err != nil {

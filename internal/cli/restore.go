@@ -51,7 +51,7 @@ later with "meridian trust-clocks". If you do it now, the restore takes at least
 				return advise(fmt.Errorf("%s already holds a grid, and a restore never overwrites one", gridDir(cmd)),
 					`Name an empty folder with --dir. If that grid is a restored one, "meridian up" starts it.`)
 			}
-			m, err := backup.Find(cmd.Context(), from, id)
+			m, err := backup.FindToRestore(cmd.Context(), from, id)
 			if err != nil {
 				return adviseOnDamage(err)
 			}
@@ -79,6 +79,9 @@ later with "meridian trust-clocks". If you do it now, the restore takes at least
 			spec.Furnish = func(plan *provision.Plan) error {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restoring %s and %s from backup %s, which began at %s.\n",
 					counted(m.Total().Services, "service"), sizeText(m.Total().Bytes), m.ID, timeText(m.Began))
+				if len(m.Origins) > 0 {
+					fmt.Fprintf(cmd.ErrOrStderr(), "That backup is of a grid that was itself restored, from backup %s.\n", m.Origins[len(m.Origins)-1].ID)
+				}
 				return node.Restore(cmd.Context(), plan, from, m, at, vouched, func() error {
 					if release(); !onHosts {
 						if err := node.CompileRestored(cmd.Context(), plan); err != nil && cmd.Context().Err() == nil {
