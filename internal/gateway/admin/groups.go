@@ -326,7 +326,10 @@ func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) er
 		err = errors.New("a gateway that is cut off may not have stopped yet")
 	}
 	if err == nil {
-		err = s.submit(ctx, &request.Command{Down: unfit, Avoid: avoid, Kind: &request.Command_RetireGroup{RetireGroup: q}}, nil, commandTimeout)
+		err = s.submit(ctx, &request.Command{Acked: &acked.Value, Down: unfit, Avoid: avoid, Kind: &request.Command_RetireGroup{RetireGroup: q}}, nil, commandTimeout)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			return unavailable("%v", errors.Unwrap(err)) // since the first step has changed something
+		}
 	}
 	if err == nil {
 		_, err = s.awaitHeard(ctx, id, func(r *control.Report) bool { return slices.Contains(r.GetRetired(), id) })

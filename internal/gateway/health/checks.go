@@ -34,6 +34,8 @@ var checks = []func(*view, *group){
 func checkQuorum(_ *view, g *group) {
 	ready, all := g.ready(), len(g.Replicas)
 	switch {
+	case !g.HasQuorum() && len(g.Group.Signature) > 0:
+		g.report(apiv1.Problem_PROBLEM_NO_QUORUM, "gateways have given it up, whether it runs or not: run the revive or retire --dead that began this again. %s", g.effectOfOutage())
 	case !g.HasQuorum():
 		g.report(apiv1.Problem_PROBLEM_NO_QUORUM, "%d of %d replicas answer, and %d are ready; it needs %d, and a leader. %s",
 			g.answering(), all, ready, grid.Majority(all), g.effectOfOutage())

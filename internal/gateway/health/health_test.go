@@ -137,3 +137,13 @@ func TestEveryProblemHasACondition(t *testing.T) {
 		}
 	}
 }
+
+// L4010.
+func TestACondemnedGroupIsNotSaidToBeSilent(t *testing.T) {
+	p := newPair()
+	p.kill(1)
+	p.groups[1].Group.Signature = []byte("signed")
+	if status := Judge(p.groups, p.survey); status.Condition != down || !strings.Contains(fmt.Sprint(status.Stuck), "given it up") {
+		t.Errorf("the grid is %v: %q", status.Condition, status.Stuck)
+	}
+}

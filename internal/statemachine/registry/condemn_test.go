@@ -101,6 +101,26 @@ func TestAGroupThatAnswersTheRegistryIsNotCondemned(t *testing.T) {
 	condemn("is not down")
 	h.down[2] = true
 	condemn("")
-	h.down[2] = false // too late: a retirement that has begun must be able to end
-	condemn("")
+	condemn("") // a retirement that has begun can be taken up again
+}
+
+// L4010. It may have confirmed other groups' calls since.
+func TestACondemnedGroupThatComesBackIsNotRetiredUntilItIsDownAgain(t *testing.T) {
+	h := tenancy{newHarness(t, true), t}
+	h.found(3, 2)
+	afterProbe := func(command, phrase string) {
+		t.Helper()
+		acked := new(wrapperspb.UInt64Value)
+		must(0, h.do(&request.Command{Kind: &request.Command_ProbeGroup{ProbeGroup: 2}}, acked))(t)
+		h.want("", fmt.Sprintf(`acked:%d %s`, acked.Value, command), phrase)
+	}
+	const condemn, retire = `condemn_group:2`, `retire_group{group:2 dead:true}`
+	h.down[2] = true
+	afterProbe(condemn, "")
+	h.down[2] = false
+	afterProbe(condemn, "has come back")
+	afterProbe(retire, "has come back")
+	h.down[2] = true
+	afterProbe(condemn, "")
+	afterProbe(retire, "")
 }

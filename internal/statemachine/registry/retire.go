@@ -26,18 +26,30 @@ func (r *Registry) probe(id uint32) *wrapperspb.UInt64Value {
 	return wrapperspb.UInt64(r.env.Streams.Acked(grid.GroupID(id)))
 }
 
+// checkSilent refuses a group that has acknowledged anything since it was probed. Both steps of a dead group's retirement check that,
+// since it may come back between them. Gateways no longer see it then, but it runs other groups' calls.
+func (r *Registry) checkSilent(c *request.Command, g *record.Group) error {
+	switch {
+	case c.Acked == nil || r.env.Streams.Acked(grid.GroupID(g.Id)) <= *c.Acked:
+		return nil
+	case g.Condemned:
+		return conflict("group %d is not down: it has come back since gateways gave it up, and may have confirmed other services' calls. "+
+			"Give each of its services to another group with meridian move, then stop its machines, and run meridian retire %[1]d --dead", g.Id)
+	}
+	return conflict("group %d is not down: it answers the registry, though this gateway can't reach it. Mend that link, or use another gateway", g.Id)
+}
+
 // condemn has gateways give up a dead group, for good. Its deleted services get an heir only when they all have, or the two
 // could both answer. So it refuses what retire would, and sees to it that the group is given no service meanwhile.
 func (r *Registry) condemn(c *request.Command, id uint32) error {
 	g, err := r.toRetire(id, c.RetirementSignature)
 	if g == nil {
 		return err
+	} else if err := r.checkSilent(c, g); err != nil {
+		return err
 	} else if g.Condemned {
 		g.Signature = c.RetirementSignature
 		return nil
-	}
-	if c.Acked != nil && r.env.Streams.Acked(grid.GroupID(id)) > *c.Acked {
-		return conflict("group %d is not down: it answers the registry, though this gateway can't reach it. Mend that link, or use another gateway", id)
 	}
 	if err := checkAsOf(c, g.DrainingAsOf, "group %d", id); err != nil && !g.Draining {
 		return err
@@ -90,7 +102,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
 	if err = r.checkRetirementSigned(g.Id, q.Signature); !q.Dead {
 		err = cmp.Or(r.checkDrained(c, g), err)
-	} else if err == nil {
+	} else if err = cmp.Or(r.checkSilent(c, g), err); err == nil {
 		notice.LostServices, err = r.abandon(c, g)
 	}
 	if err != nil {
