@@ -91,16 +91,15 @@ func (c Catalog) Find(s *apiv1.Service) (Service, bool) {
 	return found, ok
 }
 
-// Renumbering returns, by their numbers in the backup, those of a grid's services that have the same addresses.
-func (c Catalog) Renumbering(services []*apiv1.Service) map[grid.ServiceID]grid.ServiceID {
-	byAddress, numbers := map[string]uint32{}, map[grid.ServiceID]grid.ServiceID{}
+// Renumbering returns what a grid with these services has for each of the backup's, by their numbers in the backup.
+func (c Catalog) Renumbering(services []*apiv1.Service) map[grid.ServiceID]host.Counterpart {
+	byAddress, numbers := map[string]uint32{}, map[grid.ServiceID]host.Counterpart{}
 	for _, s := range services {
 		byAddress[s.Address] = s.Id
 	}
 	for name := range c {
-		if id, exists := byAddress[name.address]; exists {
-			numbers[grid.ServiceID(name.id)] = grid.ServiceID(id)
-		}
+		_, isPartition := grid.ClassOf(name.address)
+		numbers[grid.ServiceID(name.id)] = host.Counterpart{ID: grid.ServiceID(byAddress[name.address]), Partition: isPartition}
 	}
 	return numbers
 }

@@ -31,7 +31,7 @@ type revival struct {
 	sure, erased bool
 	loseCalls    bool
 	loss         *apiv1.BackupResponse
-	callees      map[grid.ServiceID]grid.ServiceID // nil for a backup of the grid's own past: see host.ForeignCalls
+	callees      map[grid.ServiceID]host.Counterpart // nil for a backup of the grid's own past: see host.ForeignCalls
 }
 
 func reviveCommand() *cobra.Command {
@@ -307,7 +307,7 @@ func (v *revival) find(catalog backup.Catalog, s *apiv1.Service) (backup.Service
 	saved, found := catalog.Find(s)
 	_, saved.Imported = slices.BinarySearch(v.loss.Imported, s.Id)
 	if v.callees != nil {
-		saved.Foreign = host.NewForeignCalls(grid.ServiceID(s.Id), s.Revivals, v.callees)
+		saved.Foreign = host.NewForeignCalls(host.Counterpart{ID: grid.ServiceID(s.Id), Partition: s.Class != nil}, s.Revivals, v.callees)
 	}
 	return saved, found
 }

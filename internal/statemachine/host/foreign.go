@@ -14,14 +14,20 @@ import (
 // lost incarnation's. The inquiry at the resume then finds no outcome, and can't take the call to have never run (retire.go). It
 // also has the callee drop all calls of the lost incarnation, so none runs after its caller has been told.
 type ForeignCalls struct {
-	self    grid.ServiceID
+	self    Counterpart
 	last    uint64
-	callees map[grid.ServiceID]grid.ServiceID
+	callees map[grid.ServiceID]Counterpart
+}
+
+// A Counterpart is what this grid has for one of the backup's services.
+type Counterpart struct {
+	ID        grid.ServiceID // of the service with the same address, or 0
+	Partition bool
 }
 
 // NewForeignCalls is for one pass over the pairs of a service that has had so many revivals, with this one. Every pass gives the same
-// numbers. callees has this grid's number for each of the backup's services that it has.
-func NewForeignCalls(self grid.ServiceID, revivals uint32, callees map[grid.ServiceID]grid.ServiceID) *ForeignCalls {
+// numbers. callees has all of the backup's services, by their numbers in it.
+func NewForeignCalls(self Counterpart, revivals uint32, callees map[grid.ServiceID]Counterpart) *ForeignCalls {
 	return &ForeignCalls{self, uint64(revivals)<<calls.IncarnationBits - 1<<(calls.IncarnationBits-1), callees}
 }
 
@@ -38,11 +44,14 @@ func (f *ForeignCalls) Rewrite(key, value []byte) (_, _ []byte) {
 	default:
 		return key, value
 	}
-	callee, exists := f.callees[p.Callee]
-	if !exists { // nobody can run the call, so the service answers its own inquiry
+	callee := f.callees[p.Callee]
+	if callee.ID == 0 { // nobody can run the call, so the service answers its own inquiry
+		if callee.Partition && !f.self.Partition {
+			p.DropEnds()
+		}
 		callee = f.self
 	}
-	p.Callee = callee
+	p.Callee = callee.ID
 	f.last++
 	return wire.Uint([]byte{record.TagPending}, f.last), p.AppendValue(nil)
 }

@@ -13,7 +13,7 @@ import (
 // L2130. The other history may have revived the service more often than this one has.
 func TestForeignCallsAndTheirOutcomesGetNumbersThatNoCallHasHad(t *testing.T) {
 	const self, calleeThen, calleeNow, absent, revivals = 1, 7, 3, 8, 1
-	foreign := NewForeignCalls(self, revivals, map[grid.ServiceID]grid.ServiceID{calleeThen: calleeNow})
+	foreign := NewForeignCalls(Counterpart{ID: self}, revivals, map[grid.ServiceID]Counterpart{calleeThen: {ID: calleeNow}})
 	open := calls.Pending{Callee: calleeThen, Handler: 1, Note: []byte("ha")}
 	failed := timers.Retry{Pending: calls.Pending{Callee: absent, Handler: 1, Note: []byte("hb")}, BodyBytes: 3}
 	last := uint64(1) << (calls.IncarnationBits - 1)
@@ -36,5 +36,28 @@ func TestForeignCallsAndTheirOutcomesGetNumbersThatNoCallHasHad(t *testing.T) {
 	}
 	if key, _ := foreign.Rewrite([]byte{record.TagRetryBody, 5}, []byte("abc")); key != nil {
 		t.Error("the other history's outcome is kept")
+	}
+}
+
+// L4020.
+func TestAForeignCallToAnInstanceKeepsItsContext(t *testing.T) {
+	const self, gone, calleeThen, calleeNow = 1, 6, 7, 3
+	callees := map[grid.ServiceID]Counterpart{gone: {Partition: true}, calleeThen: {ID: calleeNow, Partition: true}}
+	for _, c := range []struct {
+		callee           grid.ServiceID
+		ofClass, hasEnds bool
+	}{{gone, false, false}, {gone, true, true}, {calleeThen, false, true}} {
+		open := calls.Pending{Callee: c.callee, Handler: 4, Note: []byte("paidorder-7")}
+		open.NoteEnds(calls.Ends{To: []byte("alice")})
+		_, value := NewForeignCalls(Counterpart{self, c.ofClass}, 1, callees).Rewrite([]byte{record.TagPending, 5}, open.AppendValue(nil))
+		v := wire.Read(value)
+		p := calls.ReadPending(&v)
+		context := p.Note[p.Handler:]
+		if c.hasEnds {
+			_, context = p.Ends()
+		}
+		if string(p.Note[:p.Handler]) != "paid" || string(context) != "order-7" {
+			t.Errorf("%+v: the note has become %q", c, p.Note)
+		}
 	}
 }

@@ -29,6 +29,12 @@ func (p *Pending) Ends() (_ Ends, context []byte) {
 	return Ends{rest[from:to], rest[to:n]}, rest[:from:from]
 }
 
+// DropEnds undoes NoteEnds, for a call that no longer has a partition at either end.
+func (p *Pending) DropEnds() {
+	_, context := p.Ends()
+	p.Note = p.Note[:int(p.Handler)+len(context)]
+}
+
 // CountForInstance counts a partition's call in or out of its instance's holding.
 func (p *Pending) CountForInstance(a *budgets.Account, bytes int) {
 	if a.Divided() {
