@@ -1603,7 +1603,9 @@ type ExportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// An export holds only keys and values. Without this, a service that also has work under way is refused.
-	DataOnly      bool `protobuf:"varint,2,opt,name=data_only,json=dataOnly,proto3" json:"data_only,omitempty"`
+	DataOnly bool `protobuf:"varint,2,opt,name=data_only,json=dataOnly,proto3" json:"data_only,omitempty"`
+	// The address is a class's name. The answer is an export of each partition in turn, all as of one moment. Only the first has the module's code.
+	WholeClass    bool `protobuf:"varint,3,opt,name=whole_class,json=wholeClass,proto3" json:"whole_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1648,6 +1650,13 @@ func (x *ExportRequest) GetAddress() string {
 func (x *ExportRequest) GetDataOnly() bool {
 	if x != nil {
 		return x.DataOnly
+	}
+	return false
+}
+
+func (x *ExportRequest) GetWholeClass() bool {
+	if x != nil {
+		return x.WholeClass
 	}
 	return false
 }
@@ -2198,10 +2207,12 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\bservices\x18\x01 \x03(\v2\x14.meridian.v1.ServiceR\bservices\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"F\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"g\n" +
 	"\rExportRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tdata_only\x18\x02 \x01(\bR\bdataOnly\"\x89\x01\n" +
+	"\tdata_only\x18\x02 \x01(\bR\bdataOnly\x12\x1f\n" +
+	"\vwhole_class\x18\x03 \x01(\bR\n" +
+	"wholeClass\"\x89\x01\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +

@@ -32,7 +32,8 @@ FILE is replaced only by a complete export.
 Timers, calls that the service waits for and replies that it has put off can't be part of
 an export. A service that has any is refused, unless --data-only says to do without them.
 
-The address may be a class's name. Each partition is then read at a moment of its own.`,
+The address may be a class's name. All partitions are then read as of one moment, and their
+calls wait while each of their groups writes a checkpoint.`,
 		Example:           "  meridian export visits visits.export",
 		Args:              arguments("ADDRESS", "FILE"),
 		ValidArgsFunction: completeFirst(completeAddresses),

@@ -15,22 +15,25 @@ import (
 	"meridian/internal/protocol/grid"
 )
 
-// exportClass saves one partition after another, each as of a moment of its own. One that has been deleted is saved as empty.
+// exportClass saves all partitions as of one moment. One that has been deleted is saved as empty.
 func exportClass(ctx context.Context, r *remote, request *apiv1.ExportRequest, partitions []*apiv1.Service, path string) error {
 	total := new(apiv1.ExportEnd)
 	err := writeWhole(path, func(w io.Writer) error {
 		progress := r.countPartitions("exported", partitions)
 		defer progress.close()
 		file := &classFile{w: w, class: request.Address}
-		for _, s := range partitions {
-			end, err := r.exportWhenAllowed(ctx, &apiv1.ExportRequest{Address: s.Address, DataOnly: request.DataOnly}, file.write, func(int) {})
-			if err != nil {
-				return err
+		missing := 0
+		if _, err := r.exportWhenAllowed(ctx, &apiv1.ExportRequest{Address: request.Address, DataOnly: request.DataOnly, WholeClass: true}, func(part *apiv1.ExportResponse) error {
+			if end := part.GetEnd(); end != nil {
+				addEnd(total, end)
+				progress.add(1)
+				missing = int(file.head.Class.Partitions) - int(progress.done)
 			}
-			addEnd(total, end)
-			progress.add(1)
+			return file.write(part)
+		}, func(int) {}); err != nil {
+			return err
 		}
-		if missing := int(file.head.Class.Partitions) - len(partitions); missing > 0 {
+		if missing > 0 {
 			r.note("%d of its partitions have been deleted, and are saved as empty.", missing)
 		}
 		return file.skipTo("")

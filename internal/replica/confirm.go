@@ -39,22 +39,27 @@ func (r *Replica) confirm(q *control.Question, done func(*control.Report)) {
 		done(notLeading())
 		return
 	}
-	l.afterNextEntry(bytes, done, func() {
+	taken := l.afterNextEntry(bytes, done, func() {
 		if q.GetHealth() || q.GetRetired() { // no client's call shows in those, and a gateway's lease mustn't wait
 			r.answer(q, done)
 		} else {
 			l.tellClients(bytes, func() { r.answer(q, done) })
 		}
 	})
+	if m := q.GetMarks(); taken && m != nil && m.StandstillMillis != nil {
+		news := l.observations.note()
+		news.Standstills = append(news.Standstills, &control.Standstill{Services: m.Services, Millis: m.GetStandstillMillis()})
+	}
 }
 
 // afterNextEntry calls answer once an entry that has yet to be made is verified, or else refuse.
-func (l *leader) afterNextEntry(bytes int, refuse func(*control.Report), answer func()) {
+func (l *leader) afterNextEntry(bytes int, refuse func(*control.Report), answer func()) (taken bool) {
 	if l.r.limits.MaxQueuedBytes.Reached(l.reads.bytes) {
 		refuse(&control.Report{Error: "too many questions are waiting for the log"})
-		return
+		return false
 	}
 	l.reads.waiting, l.reads.bytes = append(l.reads.waiting, read{l.r.log.Last(), bytes, answer, refuse}), l.reads.bytes+bytes
+	return true
 }
 
 func notLeading() *control.Report { return &control.Report{Error: "this replica doesn't lead"} }

@@ -357,6 +357,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1632](P1632-a-leftover-blocked-exports.md): another user's leftover blocked exports to a path.
 - [P1845](P1845-add-group-changed-an-older-grid.md): `add-group` on an older grid made a group that couldn't start.
 - [P1841](P1841-replacing-the-only-gateway-failed-halfway.md): replacing the only gateway failed halfway.
+- [L4010](L4010-revive-discarded-a-live-group.md): a second `revive --yes` discarded the confirmed calls of a group that was alive.
 
 ## Work was not charged at its real cost
 
@@ -380,6 +381,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P810](P810-a-rollout-raised-prices.md): a call that one release answered was out of fuel on the next.
 - [P822](P822-each-get-was-paid-twice.md): a handler could get only half of the promised keys.
 - [the-manuals-migration-ran-out-of-fuel](../the-manuals-migration-ran-out-of-fuel.md): the manual's migration ran out of fuel.
+- [P4306](P4306-destroy-read-all-timers.md): each Destroy read all timers of its partition.
+- [P4307](P4307-timers-due-together-stopped-their-partition.md): timers that fell due together stopped their partition for seconds.
 
 ## A queue or a table had no bound
 
@@ -520,6 +523,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1463](P1463-outcomes-pass-those-put-off.md): later outcomes passed those that full disks had put off.
 - [P1507](P1507-a-past-timer-goes-behind-those-due.md): a timer for a past time goes behind those that are due.
 - [S2325](S2325-many-instances-timers-starved-another.md): the timers of over 64 instances starved another's.
+- [L4018](L4018-a-neighbour-reordered-an-instances-timers.md): one instance's backlog made other instances' timers run out of order.
 
 ## What was needed after a restart was only in memory
 
@@ -558,6 +562,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 - [L2324](L2324-a-revived-partition-missed-migrations.md): a class's revived partitions missed migrations.
+- [L4011](L4011-a-drill-pruned-the-real-backups.md): a drill pruned the real grid's backups, and `restore` took the drill's.
+- [L4015](L4015-a-classs-export-was-of-no-moment.md): the export of a class held a state that the class never had.
+- [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
 
 ## An error was taken for proof of its cause
 
@@ -727,6 +734,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [A5](A5-a-plan-overrated-rarely-called-services.md): a plan overrated rarely called services.
 - [A6](A6-restarts-piled-the-leaders-in-one-zone.md): restarts piled the leaders in one zone.
 - [A7](A7-an-undone-drain-went-on.md): `drain --undo` left its moves running.
+- [P5200](P5200-a-penalty-was-counted-as-load.md): one long step made a quiet service the busiest.
 
 ## Slips and omissions with no common cause
 

@@ -110,7 +110,7 @@ func (g *Grid) runOutcome(s *service, callee caller, method string, o sdk.Outcom
 func (g *Grid) runTimer(s *service, name string) {
 	t := s.timers[name]
 	delete(s.timers, name)
-	s.noteFiring(t)
+	s.noteFiring(t, g.now)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
 		if _, replaced := h.timers[name]; replaced || slices.Contains(h.cancelled, name) || h.destroyed() { // by a migration
 			return nil
@@ -129,7 +129,7 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 	fired := call.timer
 	call.at = math.MaxInt64
 	s.deferred[ticket] = call
-	s.noteFiring(fired)
+	s.noteFiring(fired, g.now)
 	err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
 		if _, open := h.deferred[ticket]; !open || h.destroyed() { // by a migration
 			return nil

@@ -88,9 +88,9 @@ func (h *handling) placeTimers() {
 	}
 }
 
-// noteFiring lets any name pass again once a timer runs that was not set for a past time.
-func (s *service) noteFiring(t timer) {
-	if t.setBy == 0 {
+// noteFiring lets any name pass again once a timer runs that was not set for a past time, or the last that is due.
+func (s *service) noteFiring(t timer, now int64) {
+	if first, found := s.firstTimer(); t.setBy == 0 || !found || first.at > now {
 		s.passing = nil
 	}
 }

@@ -30,47 +30,64 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 	address := r.Msg.Address
 	if isInstance(address) {
 		return invalid("%.*q is an instance: export its whole class", grid.MaxInstanceBytes, address)
+	} else if r.Msg.WholeClass {
+		return s.exportClass(ctx, r.Msg, out)
 	}
 	source, page, err := s.beginExport(ctx, address)
 	if err != nil {
 		return err
 	}
-	defer func() { s.endExport(source, page) }()
+	defer s.tellOfImage(source.node, &control.ExportQuestion{Image: page.Image, Reader: source.reader, GiveUp: true})
+	return (&export{Server: s, out: out, dataOnly: r.Msg.DataOnly, noted: address}).send(ctx, address, source, page)
+}
+
+// An export is the answer to one request, which has one service or a class's partitions.
+type export struct {
+	*Server
+	out      *connect.ServerStream[apiv1.ExportResponse]
+	dataOnly bool
+	noted    string // in the audit trail
+	begun    bool   // a head has been sent, with the module's code
+}
+
+// send sends one service's head, pages and end, given its first page.
+func (e *export) send(ctx context.Context, address string, source exportSource, page *control.ExportPage) (err error) {
 	leftOut := unfinished(page)
 	switch {
 	case page.Importing:
 		return errorf(connect.CodeFailedPrecondition, "%q is still being imported or revived, and has only part of its state: run that command again", address)
-	case leftOut.GetReplies() > 0 && !r.Msg.DataOnly:
+	case leftOut.GetReplies() > 0 && !e.dataOnly:
 		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without. %s", address, leftOut.Words(), control.ForgottenRepliesStay)
-	case leftOut != nil && !r.Msg.DataOnly:
+	case leftOut != nil && !e.dataOnly:
 		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without", address, leftOut.Words())
 	}
-	module := new(apiv1.Module)
-	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Module{Module: page.Module}}, module, pageTimeout); err != nil {
-		return err
+	module := &apiv1.Module{Hash: page.Module}
+	if !e.begun {
+		if _, err := e.query(ctx, &request.Query{Kind: &request.Query_Module{Module: page.Module}}, module, pageTimeout); err != nil {
+			return err
+		}
+		e.note(ctx, "export", e.noted)
+		e.begun = true
 	}
-	s.note(ctx, "export", address)
-	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant, Class: source.class}}}); err != nil {
+	if err := e.out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant, Class: source.class}}}); err != nil {
 		return err
 	}
 	var sum store.Sum
 	for {
-		if sum, err = sendPairs(out, page.Pairs, sum); err != nil {
+		if sum, err = sendPairs(e.out, page.Pairs, sum); err != nil {
 			return err
 		}
 		if len(page.Next) == 0 {
 			break
 		}
-		next, err := s.exportPage(ctx, source, page.Image, page.Next)
-		if err != nil {
+		if page, err = e.exportPage(ctx, source, page.Image, page.Next); err != nil {
 			return err
 		}
-		page = next
 	}
 	if sum.Digest != page.Digest {
 		return errorf(connect.CodeDataLoss, "what replica %v sent adds up to %016x, and the service's digest is %016x", source.node, sum.Digest, page.Digest)
 	}
-	return out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: &apiv1.ExportEnd{Digest: sum.Digest, Keys: sum.Keys, Bytes: sum.Bytes, LeftOut: leftOut}}})
+	return e.out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: &apiv1.ExportEnd{Digest: sum.Digest, Keys: sum.Keys, Bytes: sum.Bytes, LeftOut: leftOut}}})
 }
 
 // unfinished returns the work that an export's first page says is under way, or nil if there is none.
@@ -81,18 +98,15 @@ func unfinished(first *control.ExportPage) *apiv1.Unfinished {
 	return &apiv1.Unfinished{Timers: first.Timers, Calls: first.Calls, Replies: first.Replies}
 }
 
-// endExport gives back the image of an export that stops before its last page.
-func (s *Server) endExport(source exportSource, last *control.ExportPage) {
-	if len(last.Next) > 0 {
-		q := &control.ExportQuestion{Image: last.Image, Reader: source.reader, GiveUp: true}
-		s.cfg.Router.AskNode(source.node, &control.Question{Kind: &control.Question_Export{Export: q}}, queryTimeout, func(*control.Report, error) {})
-	}
+// tellOfImage renews an export's image or gives it back, and waits for no answer.
+func (s *Server) tellOfImage(node grid.NodeID, q *control.ExportQuestion) {
+	s.cfg.Router.AskNode(node, &control.Question{Kind: &control.Question_Export{Export: q}}, queryTimeout, func(*control.Report, error) {})
 }
 
 // An exportSource is the one replica that has an export's image.
 type exportSource struct {
 	node    grid.NodeID
-	service uint32
+	service uint32 // 0 for one that reads several
 	reader  uint64
 	owner   string
 	tenant  string
@@ -100,27 +114,39 @@ type exportSource struct {
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
-// The registry refuses a caller who may not change the service.
 func (s *Server) beginExport(ctx context.Context, address string) (source exportSource, page *control.ExportPage, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for {
-		where := new(apiv1.WhereResponse)
-		if err := s.submit(ctx, &request.Command{ToChange: true, Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}}, where, commandTimeout); err != nil {
+		where, err := s.whereToExport(ctx, address)
+		if err != nil {
 			return source, nil, err
 		}
-		group := grid.GroupID(where.Group)
-		if _, err = s.ask(ctx, group, healthQuestion, queryTimeout); err == nil { // so that the router knows who leads
-			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
-				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
-			})
-			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant, where.Service.Class}
+		leader, err := s.leaderOf(ctx, grid.GroupID(where.Group))
+		if err == nil {
+			source = exportSource{leader, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant, where.Service.Class}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
 			return source, page, err
 		}
 	}
+}
+
+// whereToExport is refused by the registry for a caller who may not change the service.
+func (s *Server) whereToExport(ctx context.Context, address string) (*apiv1.WhereResponse, error) {
+	where, q := new(apiv1.WhereResponse), &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}
+	return where, s.submit(ctx, &request.Command{ToChange: true, Kind: q}, where, commandTimeout)
+}
+
+func (s *Server) leaderOf(ctx context.Context, group grid.GroupID) (grid.NodeID, error) {
+	if _, err := s.ask(ctx, group, healthQuestion, queryTimeout); err != nil { // so that the router knows who leads
+		return grid.NodeID{}, err
+	}
+	leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
+		s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
+	})
+	return grid.NodeID{Group: group, Index: leader.Index}, nil
 }
 
 func (s *Server) exportPage(ctx context.Context, source exportSource, image uint64, from []byte) (*control.ExportPage, error) {

@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3410,6 +3410,8 @@ type Observations struct {
 	PinImage bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
 	// Services that took far longer on the leader than they were charged.
 	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
+	// What the exports of classes have asked for.
+	Standstills []*Standstill `protobuf:"bytes,720,rep,name=standstills,proto3" json:"standstills,omitempty"`
 	// The leader's checkpoints, or too many followers', are falling behind what is written.
 	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
 	// By how much the charge for a write is then multiplied. 0 is like 1.
@@ -3609,6 +3611,13 @@ func (x *Observations) GetPinImage() bool {
 func (x *Observations) GetOvertime() []*Overtime {
 	if x != nil {
 		return x.Overtime
+	}
+	return nil
+}
+
+func (x *Observations) GetStandstills() []*Standstill {
+	if x != nil {
+		return x.Standstills
 	}
 	return nil
 }
@@ -4574,6 +4583,7 @@ type Question struct {
 	//	*Question_HandOver
 	//	*Question_Load
 	//	*Question_Export
+	//	*Question_Marks
 	//	*Question_Snapshot
 	//	*Question_TrustDisks
 	//	*Question_Registry
@@ -4674,6 +4684,15 @@ func (x *Question) GetExport() *ExportQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*Question_Export); ok {
 			return x.Export
+		}
+	}
+	return nil
+}
+
+func (x *Question) GetMarks() *MarksQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Marks); ok {
+			return x.Marks
 		}
 	}
 	return nil
@@ -4831,6 +4850,10 @@ type Question_Export struct {
 	Export *ExportQuestion `protobuf:"bytes,4,opt,name=export,proto3,oneof"`
 }
 
+type Question_Marks struct {
+	Marks *MarksQuestion `protobuf:"bytes,720,opt,name=marks,proto3,oneof"`
+}
+
 type Question_Snapshot struct {
 	Snapshot *v1.SnapshotRequest `protobuf:"bytes,340,opt,name=snapshot,proto3,oneof"`
 }
@@ -4888,6 +4911,8 @@ func (*Question_HandOver) isQuestion_Kind() {}
 func (*Question_Load) isQuestion_Kind() {}
 
 func (*Question_Export) isQuestion_Kind() {}
+
+func (*Question_Marks) isQuestion_Kind() {}
 
 func (*Question_Snapshot) isQuestion_Kind() {}
 
@@ -5982,12 +6007,13 @@ func (x *LoadQuestion) GetSteadyTime() int64 {
 
 // An export reads a pinned image from one replica, page by page.
 type ExportQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Image         uint64                 `protobuf:"varint,2,opt,name=image,proto3" json:"image,omitempty"` // 0 to begin
-	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	Reader        uint64                 `protobuf:"fixed64,4,opt,name=reader,proto3" json:"reader,omitempty"`              // drawn for each beginning, so that a repeated question pins no second image
-	GiveUp        bool                   `protobuf:"varint,5,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // the reader needs the image no longer. One that has had the last page needn't say so.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A reader of several services names none. It keeps its image until it gives up, and gets pairs only when it says where they begin.
+	Service       uint32 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Image         uint64 `protobuf:"varint,2,opt,name=image,proto3" json:"image,omitempty"`                 // 0 to begin
+	From          []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`                    // a space, and then a key or nothing
+	Reader        uint64 `protobuf:"fixed64,4,opt,name=reader,proto3" json:"reader,omitempty"`              // drawn for each beginning, so that a repeated question pins no second image
+	GiveUp        bool   `protobuf:"varint,5,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // the reader needs the image no longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6057,6 +6083,164 @@ func (x *ExportQuestion) GetGiveUp() bool {
 	return false
 }
 
+// A MarksQuestion asks what shows whether services have changed: see host/standstill.go.
+type MarksQuestion struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Services         []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	StandstillMillis *uint32                `protobuf:"varint,2,opt,name=standstill_millis,json=standstillMillis,proto3,oneof" json:"standstill_millis,omitempty"` // for a leader to log first, if the question is confirmed
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MarksQuestion) Reset() {
+	*x = MarksQuestion{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarksQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarksQuestion) ProtoMessage() {}
+
+func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarksQuestion.ProtoReflect.Descriptor instead.
+func (*MarksQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *MarksQuestion) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *MarksQuestion) GetStandstillMillis() uint32 {
+	if x != nil && x.StandstillMillis != nil {
+		return *x.StandstillMillis
+	}
+	return 0
+}
+
+type Marks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spaces        []uint64               `protobuf:"varint,1,rep,packed,name=spaces,proto3" json:"spaces,omitempty"` // in the question's order, or none unless all of the services run here
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`       // changes with each step of any of them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marks) Reset() {
+	*x = Marks{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marks) ProtoMessage() {}
+
+func (x *Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marks.ProtoReflect.Descriptor instead.
+func (*Marks) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Marks) GetSpaces() []uint64 {
+	if x != nil {
+		return x.Spaces
+	}
+	return nil
+}
+
+func (x *Marks) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// A Standstill has services take no turn for a time. One of 0 ends that.
+type Standstill struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	Millis        uint32                 `protobuf:"varint,2,opt,name=millis,proto3" json:"millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standstill) Reset() {
+	*x = Standstill{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standstill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standstill) ProtoMessage() {}
+
+func (x *Standstill) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standstill.ProtoReflect.Descriptor instead.
+func (*Standstill) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *Standstill) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Standstill) GetMillis() uint32 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
 // A Report answers a Question.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6065,6 +6249,7 @@ type Report struct {
 	Health        *Health                `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	Load          *Load                  `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
+	Marks         *Marks                 `protobuf:"bytes,720,opt,name=marks,proto3" json:"marks,omitempty"`
 	Snapshot      *v1.SnapshotResponse   `protobuf:"bytes,340,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
 	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
@@ -6083,7 +6268,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6095,7 +6280,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6108,7 +6293,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Report) GetError() string {
@@ -6142,6 +6327,13 @@ func (x *Report) GetLoad() *Load {
 func (x *Report) GetExport() *ExportPage {
 	if x != nil {
 		return x.Export
+	}
+	return nil
+}
+
+func (x *Report) GetMarks() *Marks {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -6242,7 +6434,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6254,7 +6446,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6267,7 +6459,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *News) GetThrough() uint64 {
@@ -6325,7 +6517,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6337,7 +6529,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,7 +6542,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Health) GetQueries() uint64 {
@@ -6550,7 +6742,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6562,7 +6754,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6575,7 +6767,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6630,7 +6822,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6642,7 +6834,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6655,7 +6847,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6684,7 +6876,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6696,7 +6888,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6709,7 +6901,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6780,7 +6972,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6792,7 +6984,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6805,7 +6997,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -7031,7 +7223,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7043,7 +7235,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7056,7 +7248,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7101,7 +7293,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7305,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7318,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7183,7 +7375,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7195,7 +7387,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7208,7 +7400,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7287,7 +7479,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +7491,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +7504,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7355,7 +7547,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7367,7 +7559,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7380,7 +7572,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7417,7 +7609,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7429,7 +7621,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7442,7 +7634,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7485,7 +7677,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7497,7 +7689,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7510,7 +7702,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7546,7 +7738,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7558,7 +7750,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7571,7 +7763,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7609,7 +7801,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7621,7 +7813,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7634,7 +7826,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7697,7 +7889,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7901,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7914,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -7856,7 +8048,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +8060,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +8073,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -7960,7 +8152,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7972,7 +8164,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8034,7 +8226,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8046,7 +8238,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8059,7 +8251,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8322,7 +8514,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
 	"\tVERIFYING\x10\x03\x12\v\n" +
-	"\x06STAGED\x10\xac\x02\"\xb6\b\n" +
+	"\x06STAGED\x10\xac\x02\"\xf7\b\n" +
 	"\fObservations\x12\x11\n" +
 	"\x03cut\x18\xd4\x02 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
@@ -8352,7 +8544,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x00R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
-	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
+	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12?\n" +
+	"\vstandstills\x18\xd0\x05 \x03(\v2\x1c.meridian.control.StandstillR\vstandstills\x12!\n" +
 	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12 \n" +
 	"\vwrite_price\x18\xa4\x03 \x01(\rR\n" +
 	"writePrice\x12%\n" +
@@ -8464,13 +8657,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xdb\a\n" +
+	"fallBehind\"\x95\b\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x12:\n" +
 	"\thand_over\x18\x94\x05 \x01(\v2\x1a.meridian.control.HandOverH\x00R\bhandOver\x124\n" +
 	"\x04load\x18\x03 \x01(\v2\x1e.meridian.control.LoadQuestionH\x00R\x04load\x12:\n" +
-	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12;\n" +
+	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x128\n" +
+	"\x05marks\x18\xd0\x05 \x01(\v2\x1f.meridian.control.MarksQuestionH\x00R\x05marks\x12;\n" +
 	"\bsnapshot\x18\xd4\x02 \x01(\v2\x1c.meridian.v1.SnapshotRequestH\x00R\bsnapshot\x12:\n" +
 	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
@@ -8588,13 +8782,25 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xe9\x05\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"s\n" +
+	"\rMarksQuestion\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\x120\n" +
+	"\x11standstill_millis\x18\x02 \x01(\rH\x00R\x10standstillMillis\x88\x01\x01B\x14\n" +
+	"\x12_standstill_millis\"7\n" +
+	"\x05Marks\x12\x16\n" +
+	"\x06spaces\x18\x01 \x03(\x04R\x06spaces\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"@\n" +
+	"\n" +
+	"Standstill\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\x12\x16\n" +
+	"\x06millis\x18\x02 \x01(\rR\x06millis\"\x99\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
-	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12:\n" +
+	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12.\n" +
+	"\x05marks\x18\xd0\x05 \x01(\v2\x17.meridian.control.MarksR\x05marks\x12:\n" +
 	"\bsnapshot\x18\xd4\x02 \x01(\v2\x1d.meridian.v1.SnapshotResponseR\bsnapshot\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
 	"\aretired\x18\b \x03(\rR\aretired\x12\x1c\n" +
@@ -8822,7 +9028,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -8895,34 +9101,37 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*HandOver)(nil),               // 68: meridian.control.HandOver
 	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
 	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
-	(*Report)(nil),                 // 71: meridian.control.Report
-	(*News)(nil),                   // 72: meridian.control.News
-	(*Health)(nil),                 // 73: meridian.control.Health
-	(*Clock)(nil),                  // 74: meridian.control.Clock
-	(*GatewayClock)(nil),           // 75: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 76: meridian.control.Backlog
-	(*Load)(nil),                   // 77: meridian.control.Load
-	(*Leading)(nil),                // 78: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 79: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 80: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 81: meridian.control.LongWait
-	(*Pool)(nil),                   // 82: meridian.control.Pool
-	(*Refused)(nil),                // 83: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 84: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 85: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 86: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 87: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 88: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 89: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 90: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 91: meridian.v1.Class
-	(*v1.Exported)(nil),            // 92: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 93: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 94: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 95: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 96: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 97: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 98: meridian.v1.InstanceLoad
+	(*MarksQuestion)(nil),          // 71: meridian.control.MarksQuestion
+	(*Marks)(nil),                  // 72: meridian.control.Marks
+	(*Standstill)(nil),             // 73: meridian.control.Standstill
+	(*Report)(nil),                 // 74: meridian.control.Report
+	(*News)(nil),                   // 75: meridian.control.News
+	(*Health)(nil),                 // 76: meridian.control.Health
+	(*Clock)(nil),                  // 77: meridian.control.Clock
+	(*GatewayClock)(nil),           // 78: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 79: meridian.control.Backlog
+	(*Load)(nil),                   // 80: meridian.control.Load
+	(*Leading)(nil),                // 81: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 82: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 83: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 84: meridian.control.LongWait
+	(*Pool)(nil),                   // 85: meridian.control.Pool
+	(*Refused)(nil),                // 86: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 87: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 88: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 89: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 90: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 91: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 92: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 93: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 94: meridian.v1.Class
+	(*v1.Exported)(nil),            // 95: meridian.v1.Exported
+	(*v1.ClassMigration)(nil),      // 96: meridian.v1.ClassMigration
+	(*v1.SnapshotRequest)(nil),     // 97: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 98: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 99: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 100: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 101: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -8958,13 +9167,13 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	91,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
+	94,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
 	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	92,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	93,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	95,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	96,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
 	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
@@ -8973,73 +9182,76 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	41,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
 	45,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
 	44,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	43,  // 48: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
-	41,  // 49: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	45,  // 50: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	47,  // 51: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	48,  // 52: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	51,  // 53: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	50,  // 54: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	47,  // 55: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 56: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 57: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 58: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 59: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	94,  // 60: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 61: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 62: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 63: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 64: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 65: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 66: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	54,  // 67: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	53,  // 68: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 69: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	89,  // 70: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	95,  // 71: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 72: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 73: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 74: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	73,  // 75: meridian.control.Report.health:type_name -> meridian.control.Health
-	77,  // 76: meridian.control.Report.load:type_name -> meridian.control.Load
-	88,  // 77: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	96,  // 78: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 79: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 80: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 81: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	97,  // 82: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 83: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	55,  // 84: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	72,  // 85: meridian.control.Report.news:type_name -> meridian.control.News
-	76,  // 86: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	74,  // 87: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	75,  // 88: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	81,  // 89: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49,  // 90: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49,  // 91: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	81,  // 92: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	74,  // 93: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	87,  // 94: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	86,  // 95: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	84,  // 96: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	85,  // 97: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	82,  // 98: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	82,  // 99: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	82,  // 100: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	83,  // 101: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	81,  // 102: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	80,  // 103: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	79,  // 104: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	78,  // 105: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 106: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	90,  // 107: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 108: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	98,  // 109: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	73,  // 48: meridian.control.Observations.standstills:type_name -> meridian.control.Standstill
+	43,  // 49: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
+	41,  // 50: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	45,  // 51: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	47,  // 52: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	48,  // 53: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	51,  // 54: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	50,  // 55: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	47,  // 56: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	67,  // 57: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	68,  // 58: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	69,  // 59: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	70,  // 60: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	71,  // 61: meridian.control.Question.marks:type_name -> meridian.control.MarksQuestion
+	97,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	64,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	65,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	61,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	58,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	57,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	56,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	54,  // 69: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	53,  // 70: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 71: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	92,  // 72: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	98,  // 73: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	63,  // 74: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 75: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 76: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	76,  // 77: meridian.control.Report.health:type_name -> meridian.control.Health
+	80,  // 78: meridian.control.Report.load:type_name -> meridian.control.Load
+	91,  // 79: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	72,  // 80: meridian.control.Report.marks:type_name -> meridian.control.Marks
+	99,  // 81: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	66,  // 82: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	62,  // 83: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	59,  // 84: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	100, // 85: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 86: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	55,  // 87: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	75,  // 88: meridian.control.Report.news:type_name -> meridian.control.News
+	79,  // 89: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	77,  // 90: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	78,  // 91: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	84,  // 92: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49,  // 93: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	49,  // 94: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	84,  // 95: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	77,  // 96: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	90,  // 97: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	89,  // 98: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	87,  // 99: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	88,  // 100: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	85,  // 101: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	85,  // 102: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	85,  // 103: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	86,  // 104: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	84,  // 105: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	83,  // 106: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	82,  // 107: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	81,  // 108: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 109: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	93,  // 110: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 111: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	101, // 112: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -9092,6 +9304,7 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_HandOver)(nil),
 		(*Question_Load)(nil),
 		(*Question_Export)(nil),
+		(*Question_Marks)(nil),
 		(*Question_Snapshot)(nil),
 		(*Question_TrustDisks)(nil),
 		(*Question_Registry)(nil),
@@ -9106,15 +9319,16 @@ func file_internal_protocol_control_control_proto_init() {
 	}
 	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[71].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   85,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

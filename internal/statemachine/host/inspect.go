@@ -52,6 +52,8 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 		return &control.Report{Inspection: h.listContents(grid.ServiceID(q.Inspect.Service), q.Inspect.Request)}
 	case *control.Question_Fate:
 		return &control.Report{Fates: h.fates(q.Fate)}
+	case *control.Question_Marks:
+		return &control.Report{Marks: h.marks(q.Marks)}
 	case *control.Question_Eras:
 		return &control.Report{Eras: h.eras(q.Eras)}
 	case *control.Question_Usage:

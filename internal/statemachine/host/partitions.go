@@ -126,12 +126,9 @@ func (w *shard) forgetInstance(s *service, key string, replies []executor.Reply)
 	var numbers []uint64
 	var retries []timers.RetryID
 	var open []tickets.ID
-	if s.account.HoldingOf(key).Timers > 0 {
-		w.ledger.Charge(s.timers.Len()*budgets.ReviewWork, 0)
-		for name := range s.timers.All {
-			if owner, _, erases := name.Instance(); owner == key && !erases {
-				names = append(names, name.Text)
-			}
+	for p := range s.timers.Of(key) {
+		if _, _, erases := p.Name().Instance(); p.Name().Ticket == 0 && !erases {
+			names = append(names, p.Name().Text)
 		}
 	}
 	for number, p := range s.outgoing.All {

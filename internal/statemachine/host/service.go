@@ -68,7 +68,8 @@ type service struct {
 
 	// Seldom.
 	timers     timers.Table
-	passing    timers.Passing
+	stillUntil grid.Time                 // see standstill.go
+	passing    map[string]timers.Passing // by instance, or under "" for a plain service
 	retries    timers.Retries
 	requests   *requests.Table // or nil: see requestTable
 	storedHead store.Sum
@@ -168,7 +169,7 @@ func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
 	s.outgoing.Init(&s.records, &s.account)
 	s.tickets.Init(&s.records, &s.account)
 	s.sessions.Init(&s.records, &s.account, s, &s.Head, &w.heldBytes)
-	s.timers.Init(&s.records, &s.account, &s.chances)
+	s.timers.Init(&s.records, &s.account, &s.chances, &s.tickets)
 	s.retries.Init(&s.records, &s.account, &s.chances)
 	if h.knows(id) {
 		s.join(&h.rows[id])

@@ -1,6 +1,9 @@
 package host
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/protocol/grid"
@@ -9,6 +12,8 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/tickets"
+	"meridian/internal/statemachine/host/timers"
+	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/machine"
 )
 
@@ -26,21 +31,20 @@ func (s *service) nextTimer() grid.Time {
 	if s.account.Held(budgets.Timers) == 0 || s.importing {
 		return grid.Never
 	}
-	name, at := s.timers.Next()
-	return max(at, s.timers.Find(name).NotBefore, s.timersWait)
+	return max(s.timers.Next().DueAt, s.timersWait)
 }
 
 // fireTimer runs the earliest timer, which stays if its handler is stopped. If that was for full disks, all
 // of the service's timers wait, for it may be about to cancel the next.
 func (w *shard) fireTimer(s *service) int64 {
-	first, at := s.timers.Next()
-	name := first
+	next := s.timers.Next()
 	if s.partition {
-		name = w.shareTimers(s, first, at)
+		next = w.shareTimers(s, next)
 	}
+	name := next.Name()
 	timer := s.timers.Take(name)
-	if movedOn := name == first && timer.NotBefore == 0 || s.timers.Len() == 0; movedOn {
-		s.passing = nil
+	if s.passing[next.Instance] != nil && (timer.NotBefore == 0 || s.timers.FirstOf(next.Instance).At() > s.present()) {
+		delete(s.passing, next.Instance) // its timers have moved on
 	}
 	w.observeTimer(s, name, &timer)
 	t := w.prepare(s, fromTimers, sandbox.KindTimer, timer.Method, timer.Body)
@@ -51,7 +55,7 @@ func (w *shard) fireTimer(s *service) int64 {
 	if s.partition {
 		_, _, erases := name.Instance()
 		t.timer, t.erases = name, erases
-		forInstance(t, s.instanceOf(name))
+		forInstance(t, next.Instance)
 	}
 	e := w.run(t)
 	switch e.Verdict {
@@ -76,13 +80,12 @@ func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID
 		return
 	}
 	s := by.service
-	_, first := s.timers.Next()
-	present := s.calendar + 1 // the place of those that this entry has queued
-	if first > present {
-		s.passing = nil
+	first, passed := s.timers.FirstOf(by.instance), s.passing[by.instance]
+	if first.At() > s.present() {
+		passed = nil
 	}
 	// All of one handler's timers are judged by the state before it, so that they keep their order among themselves.
-	oneIsDue, passed := s.nextTimer() <= s.calendar || first == present, s.passing
+	oneIsDue, passing := max(first.DueAt, s.timersWait) <= s.calendar || first.At() == s.present(), passed
 	for _, t := range e.Timers {
 		w.stateHash = machine.Mix(w.stateHash, xxh3.HashSeed(t.Body, xxh3.HashSeed(t.Method, xxh3.HashStringSeed(t.Name.Text, uint64(t.At)))))
 		if t.Cancel {
@@ -97,10 +100,46 @@ func (w *shard) commitTimers(by *handler, e *executor.Effects, serves tickets.ID
 		case oneIsDue && (passed.Has(t.Name) || w.limits.MaxPassingTimers.Reached(len(passed))):
 			t.Queue()
 		default:
-			s.passing.Add(t.Name, w.limits.MaxPassingTimers.Get())
+			passing.Add(t.Name, w.limits.MaxPassingTimers.Get())
 		}
 		s.timers.Set(t.Name, t.Timer)
 		w.ledger.Written += int64(len(t.Body))
 		s.ChargeWrite(len(t.Body))
+	}
+	s.setPassing(by.instance, passing)
+}
+
+// present is the place of the timers that this entry has queued.
+func (s *service) present() grid.Time { return s.calendar + 1 }
+
+func (s *service) setPassing(instance string, names timers.Passing) {
+	switch {
+	case len(names) == 0:
+		delete(s.passing, instance)
+	case s.passing == nil:
+		s.passing = map[string]timers.Passing{instance: names}
+	default:
+		s.passing[instance] = names
+	}
+}
+
+// dropIdlePassing drops the list of whoever has no timers. That changes no order, since its next timer would empty the list.
+func (s *service) dropIdlePassing() {
+	maps.DeleteFunc(s.passing, func(instance string, _ timers.Passing) bool { return s.timers.FirstOf(instance).At() == grid.Never })
+}
+
+func (s *service) savePassing(saved *layout.Service) {
+	saved.PassingTimers = s.passing[""]
+	for _, instance := range slices.Sorted(maps.Keys(s.passing)) {
+		if instance != "" {
+			saved.InstancesPassingTimers = append(saved.InstancesPassingTimers, &layout.PassingTimers{Instance: []byte(instance), Names: s.passing[instance]})
+		}
+	}
+}
+
+func (s *service) loadPassing(saved *layout.Service) {
+	s.setPassing("", saved.GetPassingTimers())
+	for _, p := range saved.GetInstancesPassingTimers() {
+		s.setPassing(string(p.Instance), p.Names)
 	}
 }

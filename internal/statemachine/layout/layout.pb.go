@@ -392,11 +392,13 @@ func (x *Host) GetSettlingInLog() []uint64 {
 
 // Service is what few services have, of the state that stays with the group when a service moves.
 type Service struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deletion      *Deletion              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
-	PassingTimers []uint64               `protobuf:"fixed64,9,rep,packed,name=passing_timers,json=passingTimers,proto3" json:"passing_timers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Deletion               *Deletion              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	PassingTimers          []uint64               `protobuf:"fixed64,9,rep,packed,name=passing_timers,json=passingTimers,proto3" json:"passing_timers,omitempty"`
+	InstancesPassingTimers []*PassingTimers       `protobuf:"bytes,10,rep,name=instances_passing_timers,json=instancesPassingTimers,proto3" json:"instances_passing_timers,omitempty"`
+	StillUntil             int64                  `protobuf:"varint,11,opt,name=still_until,json=stillUntil,proto3" json:"still_until,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -443,6 +445,73 @@ func (x *Service) GetPassingTimers() []uint64 {
 	return nil
 }
 
+func (x *Service) GetInstancesPassingTimers() []*PassingTimers {
+	if x != nil {
+		return x.InstancesPassingTimers
+	}
+	return nil
+}
+
+func (x *Service) GetStillUntil() int64 {
+	if x != nil {
+		return x.StillUntil
+	}
+	return 0
+}
+
+// PassingTimers has one instance's timers.Passing.
+type PassingTimers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      []byte                 `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Names         []uint64               `protobuf:"fixed64,2,rep,packed,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassingTimers) Reset() {
+	*x = PassingTimers{}
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassingTimers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassingTimers) ProtoMessage() {}
+
+func (x *PassingTimers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassingTimers.ProtoReflect.Descriptor instead.
+func (*PassingTimers) Descriptor() ([]byte, []int) {
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PassingTimers) GetInstance() []byte {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *PassingTimers) GetNames() []uint64 {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Sum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -454,7 +523,7 @@ type Sum struct {
 
 func (x *Sum) Reset() {
 	*x = Sum{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[4]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +535,7 @@ func (x *Sum) String() string {
 func (*Sum) ProtoMessage() {}
 
 func (x *Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[4]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +548,7 @@ func (x *Sum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sum.ProtoReflect.Descriptor instead.
 func (*Sum) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{4}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sum) GetDigest() uint64 {
@@ -515,7 +584,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[5]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +596,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[5]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +609,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{5}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskCredit) GetWritten() int64 {
@@ -582,7 +651,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[6]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +663,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[6]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +676,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{6}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Deletion) GetFrom() []byte {
@@ -641,7 +710,7 @@ type Overflow struct {
 
 func (x *Overflow) Reset() {
 	*x = Overflow{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[7]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +722,7 @@ func (x *Overflow) String() string {
 func (*Overflow) ProtoMessage() {}
 
 func (x *Overflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[7]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +735,7 @@ func (x *Overflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overflow.ProtoReflect.Descriptor instead.
 func (*Overflow) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{7}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Overflow) GetFirst() uint64 {
@@ -696,7 +765,7 @@ type Residence struct {
 
 func (x *Residence) Reset() {
 	*x = Residence{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[8]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +777,7 @@ func (x *Residence) String() string {
 func (*Residence) ProtoMessage() {}
 
 func (x *Residence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[8]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +790,7 @@ func (x *Residence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residence.ProtoReflect.Descriptor instead.
 func (*Residence) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{8}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Residence) GetHash() []byte {
@@ -773,7 +842,7 @@ type Doubts struct {
 
 func (x *Doubts) Reset() {
 	*x = Doubts{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[9]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +854,7 @@ func (x *Doubts) String() string {
 func (*Doubts) ProtoMessage() {}
 
 func (x *Doubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[9]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +867,7 @@ func (x *Doubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubts.ProtoReflect.Descriptor instead.
 func (*Doubts) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{9}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Doubts) GetAll() []*Doubt {
@@ -856,7 +925,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[10]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +937,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[10]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +950,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{10}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Doubt) GetCaller() uint32 {
@@ -930,7 +999,7 @@ type OwedFlush struct {
 
 func (x *OwedFlush) Reset() {
 	*x = OwedFlush{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[11]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1011,7 @@ func (x *OwedFlush) String() string {
 func (*OwedFlush) ProtoMessage() {}
 
 func (x *OwedFlush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[11]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1024,7 @@ func (x *OwedFlush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedFlush.ProtoReflect.Descriptor instead.
 func (*OwedFlush) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{11}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OwedFlush) GetAsker() uint32 {
@@ -993,7 +1062,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[12]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1074,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[12]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1087,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{12}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Offer) GetSpace() uint64 {
@@ -1088,7 +1157,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[13]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1169,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[13]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1182,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{13}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Departure) GetMove() uint64 {
@@ -1252,7 +1321,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[14]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1333,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[14]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1346,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{14}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mirror) GetFirst() uint64 {
@@ -1367,7 +1436,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[15]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1448,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[15]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1461,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{15}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrival) GetMove() uint64 {
@@ -1519,7 +1588,7 @@ type LocalCopy struct {
 
 func (x *LocalCopy) Reset() {
 	*x = LocalCopy{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[16]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1600,7 @@ func (x *LocalCopy) String() string {
 func (*LocalCopy) ProtoMessage() {}
 
 func (x *LocalCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[16]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1613,7 @@ func (x *LocalCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalCopy.ProtoReflect.Descriptor instead.
 func (*LocalCopy) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{16}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LocalCopy) GetFetching() bool {
@@ -1580,7 +1649,7 @@ type HeldCopies struct {
 
 func (x *HeldCopies) Reset() {
 	*x = HeldCopies{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[17]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1661,7 @@ func (x *HeldCopies) String() string {
 func (*HeldCopies) ProtoMessage() {}
 
 func (x *HeldCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[17]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1674,7 @@ func (x *HeldCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldCopies.ProtoReflect.Descriptor instead.
 func (*HeldCopies) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{17}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldCopies) GetMove() uint64 {
@@ -1649,7 +1718,7 @@ type OldCopy struct {
 
 func (x *OldCopy) Reset() {
 	*x = OldCopy{}
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[18]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1730,7 @@ func (x *OldCopy) String() string {
 func (*OldCopy) ProtoMessage() {}
 
 func (x *OldCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[18]
+	mi := &file_internal_statemachine_layout_layout_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1743,7 @@ func (x *OldCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldCopy.ProtoReflect.Descriptor instead.
 func (*OldCopy) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{18}
+	return file_internal_statemachine_layout_layout_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OldCopy) GetSpace() uint64 {
@@ -1768,10 +1837,17 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
 	"\x0eOldCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.OldCopyR\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.OldCopyR\x05value:\x028\x01\"\xe2\x01\n" +
 	"\aService\x125\n" +
 	"\bdeletion\x18\x01 \x01(\v2\x19.meridian.layout.DeletionR\bdeletion\x12%\n" +
-	"\x0epassing_timers\x18\t \x03(\x06R\rpassingTimers\"G\n" +
+	"\x0epassing_timers\x18\t \x03(\x06R\rpassingTimers\x12X\n" +
+	"\x18instances_passing_timers\x18\n" +
+	" \x03(\v2\x1e.meridian.layout.PassingTimersR\x16instancesPassingTimers\x12\x1f\n" +
+	"\vstill_until\x18\v \x01(\x03R\n" +
+	"stillUntil\"A\n" +
+	"\rPassingTimers\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\fR\binstance\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\x06R\x05names\"G\n" +
 	"\x03Sum\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
@@ -1904,69 +1980,71 @@ func file_internal_statemachine_layout_layout_proto_rawDescGZIP() []byte {
 	return file_internal_statemachine_layout_layout_proto_rawDescData
 }
 
-var file_internal_statemachine_layout_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_statemachine_layout_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_statemachine_layout_layout_proto_goTypes = []any{
 	(*Cuts)(nil),           // 0: meridian.layout.Cuts
 	(*Row)(nil),            // 1: meridian.layout.Row
 	(*Host)(nil),           // 2: meridian.layout.Host
 	(*Service)(nil),        // 3: meridian.layout.Service
-	(*Sum)(nil),            // 4: meridian.layout.Sum
-	(*DiskCredit)(nil),     // 5: meridian.layout.DiskCredit
-	(*Deletion)(nil),       // 6: meridian.layout.Deletion
-	(*Overflow)(nil),       // 7: meridian.layout.Overflow
-	(*Residence)(nil),      // 8: meridian.layout.Residence
-	(*Doubts)(nil),         // 9: meridian.layout.Doubts
-	(*Doubt)(nil),          // 10: meridian.layout.Doubt
-	(*OwedFlush)(nil),      // 11: meridian.layout.OwedFlush
-	(*Offer)(nil),          // 12: meridian.layout.Offer
-	(*Departure)(nil),      // 13: meridian.layout.Departure
-	(*Mirror)(nil),         // 14: meridian.layout.Mirror
-	(*Arrival)(nil),        // 15: meridian.layout.Arrival
-	(*LocalCopy)(nil),      // 16: meridian.layout.LocalCopy
-	(*HeldCopies)(nil),     // 17: meridian.layout.HeldCopies
-	(*OldCopy)(nil),        // 18: meridian.layout.OldCopy
-	nil,                    // 19: meridian.layout.Host.ServicesEntry
-	nil,                    // 20: meridian.layout.Host.OverflowsEntry
-	nil,                    // 21: meridian.layout.Host.SettlingEntry
-	nil,                    // 22: meridian.layout.Host.OldCopiesEntry
-	nil,                    // 23: meridian.layout.OwedFlush.MarksEntry
-	(*control.Losses)(nil), // 24: meridian.control.Losses
-	(*v1.Class)(nil),       // 25: meridian.v1.Class
+	(*PassingTimers)(nil),  // 4: meridian.layout.PassingTimers
+	(*Sum)(nil),            // 5: meridian.layout.Sum
+	(*DiskCredit)(nil),     // 6: meridian.layout.DiskCredit
+	(*Deletion)(nil),       // 7: meridian.layout.Deletion
+	(*Overflow)(nil),       // 8: meridian.layout.Overflow
+	(*Residence)(nil),      // 9: meridian.layout.Residence
+	(*Doubts)(nil),         // 10: meridian.layout.Doubts
+	(*Doubt)(nil),          // 11: meridian.layout.Doubt
+	(*OwedFlush)(nil),      // 12: meridian.layout.OwedFlush
+	(*Offer)(nil),          // 13: meridian.layout.Offer
+	(*Departure)(nil),      // 14: meridian.layout.Departure
+	(*Mirror)(nil),         // 15: meridian.layout.Mirror
+	(*Arrival)(nil),        // 16: meridian.layout.Arrival
+	(*LocalCopy)(nil),      // 17: meridian.layout.LocalCopy
+	(*HeldCopies)(nil),     // 18: meridian.layout.HeldCopies
+	(*OldCopy)(nil),        // 19: meridian.layout.OldCopy
+	nil,                    // 20: meridian.layout.Host.ServicesEntry
+	nil,                    // 21: meridian.layout.Host.OverflowsEntry
+	nil,                    // 22: meridian.layout.Host.SettlingEntry
+	nil,                    // 23: meridian.layout.Host.OldCopiesEntry
+	nil,                    // 24: meridian.layout.OwedFlush.MarksEntry
+	(*control.Losses)(nil), // 25: meridian.control.Losses
+	(*v1.Class)(nil),       // 26: meridian.v1.Class
 }
 var file_internal_statemachine_layout_layout_proto_depIdxs = []int32{
-	24, // 0: meridian.layout.Cuts.losses:type_name -> meridian.control.Losses
-	25, // 1: meridian.layout.Row.class:type_name -> meridian.v1.Class
-	5,  // 2: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
-	19, // 3: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
-	20, // 4: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
-	8,  // 5: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
-	9,  // 6: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
-	13, // 7: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
-	15, // 8: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
-	17, // 9: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
-	21, // 10: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
-	22, // 11: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
-	6,  // 12: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
-	4,  // 13: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
-	10, // 14: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
-	11, // 15: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
-	23, // 16: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
-	12, // 17: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
-	14, // 18: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
-	4,  // 19: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
-	4,  // 20: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
-	4,  // 21: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
-	16, // 22: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
-	12, // 23: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
-	4,  // 24: meridian.layout.OldCopy.sum:type_name -> meridian.layout.Sum
-	3,  // 25: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
-	7,  // 26: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
-	18, // 27: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 0: meridian.layout.Cuts.losses:type_name -> meridian.control.Losses
+	26, // 1: meridian.layout.Row.class:type_name -> meridian.v1.Class
+	6,  // 2: meridian.layout.Host.disk:type_name -> meridian.layout.DiskCredit
+	20, // 3: meridian.layout.Host.services:type_name -> meridian.layout.Host.ServicesEntry
+	21, // 4: meridian.layout.Host.overflows:type_name -> meridian.layout.Host.OverflowsEntry
+	9,  // 5: meridian.layout.Host.residences:type_name -> meridian.layout.Residence
+	10, // 6: meridian.layout.Host.doubts:type_name -> meridian.layout.Doubts
+	14, // 7: meridian.layout.Host.departures:type_name -> meridian.layout.Departure
+	16, // 8: meridian.layout.Host.arrivals:type_name -> meridian.layout.Arrival
+	18, // 9: meridian.layout.Host.held_copies:type_name -> meridian.layout.HeldCopies
+	22, // 10: meridian.layout.Host.settling:type_name -> meridian.layout.Host.SettlingEntry
+	23, // 11: meridian.layout.Host.old_copies:type_name -> meridian.layout.Host.OldCopiesEntry
+	7,  // 12: meridian.layout.Service.deletion:type_name -> meridian.layout.Deletion
+	4,  // 13: meridian.layout.Service.instances_passing_timers:type_name -> meridian.layout.PassingTimers
+	5,  // 14: meridian.layout.Deletion.sum:type_name -> meridian.layout.Sum
+	11, // 15: meridian.layout.Doubts.all:type_name -> meridian.layout.Doubt
+	12, // 16: meridian.layout.Doubts.owed:type_name -> meridian.layout.OwedFlush
+	24, // 17: meridian.layout.OwedFlush.marks:type_name -> meridian.layout.OwedFlush.MarksEntry
+	13, // 18: meridian.layout.Departure.offer:type_name -> meridian.layout.Offer
+	15, // 19: meridian.layout.Departure.mirror:type_name -> meridian.layout.Mirror
+	5,  // 20: meridian.layout.Mirror.delta:type_name -> meridian.layout.Sum
+	5,  // 21: meridian.layout.Mirror.noted_delta:type_name -> meridian.layout.Sum
+	5,  // 22: meridian.layout.Arrival.sum:type_name -> meridian.layout.Sum
+	17, // 23: meridian.layout.Arrival.copy:type_name -> meridian.layout.LocalCopy
+	13, // 24: meridian.layout.OldCopy.offer:type_name -> meridian.layout.Offer
+	5,  // 25: meridian.layout.OldCopy.sum:type_name -> meridian.layout.Sum
+	3,  // 26: meridian.layout.Host.ServicesEntry.value:type_name -> meridian.layout.Service
+	8,  // 27: meridian.layout.Host.OverflowsEntry.value:type_name -> meridian.layout.Overflow
+	19, // 28: meridian.layout.Host.OldCopiesEntry.value:type_name -> meridian.layout.OldCopy
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_layout_layout_proto_init() }
@@ -1980,7 +2058,7 @@ func file_internal_statemachine_layout_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_layout_layout_proto_rawDesc), len(file_internal_statemachine_layout_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Passing has the names, as hashes, of the timers that were set for past times since the service's timers last moved on.
+// Passing has the names, as hashes, of the timers that were set for past times since the timers of a service or an instance last moved on.
 //
 // Such a timer takes its place by its time, and so passes those that are due already. If nothing bounded that, a timer that keeps
 // being set for the time 0 would starve them for ever. So each name passes once, and only limits.Host.MaxPassingTimers names do.

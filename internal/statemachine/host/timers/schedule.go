@@ -2,7 +2,6 @@ package timers
 
 import (
 	"cmp"
-	"iter"
 
 	"github.com/tidwall/btree"
 
@@ -25,9 +24,14 @@ type work[K any] interface {
 	due() (at, askedFor grid.Time, _ *Failure)
 }
 
-type slot[K any] struct {
+type slot[K key[K]] struct {
 	at, askedFor grid.Time
 	name         K
+}
+
+func (a slot[K]) before(b slot[K]) bool {
+	order := cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.askedFor, b.askedFor))
+	return order < 0 || order == 0 && a.name.before(b.name)
 }
 
 // A schedule is a table of work in the order of its times, which are in the service's calendar.
@@ -64,13 +68,6 @@ func (s *schedule[K, V]) InOrder(yield func(K, *V) bool) {
 	s.sorted().Scan(func(next slot[K]) bool { return yield(next.name, s.Find(next.name)) })
 }
 
-// Until yields the names of those whose places are no later than a time, the earliest first.
-func (s *schedule[K, V]) Until(at grid.Time) iter.Seq[K] {
-	return func(yield func(K) bool) {
-		s.sorted().Scan(func(next slot[K]) bool { return next.at <= at && yield(next.name) })
-	}
-}
-
 // Next returns the earliest and its time, or grid.Never.
 func (s *schedule[K, V]) Next() (name K, at grid.Time) {
 	if s.Len() == 0 {
@@ -83,7 +80,9 @@ func (s *schedule[K, V]) Next() (name K, at grid.Time) {
 // Set adds one, or replaces that with the same name.
 func (s *schedule[K, V]) Set(name K, v V) {
 	s.Take(name)
-	s.sorted().Set(s.slotOf(name, v))
+	if s.order != nil {
+		s.order.Set(s.slotOf(name, v))
+	}
 	*s.table.Edit(name) = v
 	s.count(name, v, +1)
 }
@@ -92,7 +91,9 @@ func (s *schedule[K, V]) Set(name K, v V) {
 func (s *schedule[K, V]) Take(name K) V {
 	v, ok := s.table.Get(name)
 	if ok {
-		s.sorted().Delete(s.slotOf(name, v))
+		if s.order != nil {
+			s.order.Delete(s.slotOf(name, v))
+		}
 		s.table.Remove(name)
 		s.count(name, v, -1)
 	}
@@ -130,11 +131,7 @@ func (s *schedule[K, V]) slotOf(name K, v V) slot[K] {
 
 func (s *schedule[K, V]) sorted() *btree.BTreeG[slot[K]] {
 	if s.order == nil {
-		before := func(a, b slot[K]) bool {
-			order := cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.askedFor, b.askedFor))
-			return order < 0 || order == 0 && a.name.before(b.name)
-		}
-		s.order = btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
+		s.order = btree.NewBTreeGOptions(slot[K].before, btree.Options{NoLocks: true})
 		for name, v := range s.All {
 			s.order.Set(s.slotOf(name, *v))
 		}

@@ -76,11 +76,14 @@ func (t Timer) AppendValue(b []byte) []byte {
 // A Table is one service's timers.
 type Table struct {
 	schedule[Name, Timer]
-	timeouts int
+	timeouts  int
+	tickets   *tickets.Table
+	instances *instanceOrder // of a partition, once it is needed
 }
 
 // Init prepares an empty table. The service counts its chances: see Failure.
-func (t *Table) Init(space *record.Space, account *budgets.Account, chances *uint64) {
+func (t *Table) Init(space *record.Space, account *budgets.Account, chances *uint64, tickets *tickets.Table) {
+	t.tickets = tickets
 	t.init(space, account, budgets.Timers, chances)
 	t.counted = func(name Name, timer Timer, sign int) {
 		if name.Ticket != 0 {
@@ -103,6 +106,7 @@ func (t *Table) HasTimeout(id tickets.ID) bool { return t.Find(Name{Ticket: id})
 func (t *Table) Restore(key, value []byte, sum store.Sum) {
 	name, timer := ReadTimer(key, value)
 	t.restore(name, timer, sum)
+	t.instances = nil
 }
 
 // ReadTimer decodes such a pair.
