@@ -214,6 +214,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L2081](L2081-a-revived-call-got-another-calls-outcome.md): a call from such a backup got another call's outcome.
 - [P2046](P2046-two-variables-for-s3-were-not-listed.md): a variable that the manual didn't list chose the S3 server.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
+- [L5040](L5040-a-timer-believed-an-old-answer.md): a timer was told "unknown address" of a service whose deploy had returned.
 
 ## A move, an election or a restore forgot what had been counted
 

@@ -14,16 +14,18 @@ import (
 // A deploy doesn't wait for a group that is down, and no group can tell that its table is old. So a handler that calls an unknown
 // address is undone, and its service waits while the group asks the registry. The answer comes behind all rows that the registry has.
 // The table is then new enough for all that the service had waiting before the question, and only those handlers are told "unknown".
+// A message was sent before the question, however long it then waits. A timer has only the time that its handler sees, so it needs a recent answer.
 // If the registry is silent, they are told that there is no room, which they may try again. See journal/unknown-addresses.md.
 
-var lookupKey = []byte("lookups")
+var lookupKey, lookupTimesKey = []byte("lookups"), []byte("times")
 
 // lookups numbers the group's questions. At most one is unanswered.
 type lookups struct {
-	asked, answered uint64
-	askedAt         grid.Time
-	services        []*service // that may have a lookup
-	unsaved         bool
+	asked, answered         uint64
+	askedAt                 grid.Time
+	askedWall, answeredWall grid.Time  // the wall times at which those two were asked
+	services                []*service // that may have a lookup
+	unsaved                 bool
 }
 
 // A lookup says for which of a service's work a question speaks.
@@ -84,7 +86,7 @@ func (t *handler) denyAddress() error {
 	s, l := t.service, &t.service.lookup
 	h := s.shard.host
 	switch {
-	case l.question != 0 && l.question <= h.lookups.answered && (l.covered || l.rerun == 1<<t.source):
+	case l.question != 0 && l.question <= h.lookups.answered && (l.covered || l.rerun == 1<<t.source && !s.needsNewerAnswer()):
 		h.env.Note("address denied")
 		return sandbox.ErrUnknownAddress
 	case h.lookupIsOverdue():
@@ -115,7 +117,15 @@ func (w *shard) endLookupStep(s *service) {
 }
 
 func (s *service) waitsForLookup() bool {
-	return s.looksUp && s.lookup.question > s.shard.host.lookups.answered && !s.shard.host.lookupIsOverdue()
+	h := s.shard.host
+	return s.looksUp && (s.lookup.question > h.lookups.answered || s.needsNewerAnswer()) && !h.lookupIsOverdue()
+}
+
+// needsNewerAnswer is for a timer that was undone. It goes by the wall time, which handlers see, and which also counts a pause of the whole group. An answer may take one
+// LookupWait to come, and is then good for another. A deploy waits that long for a group that the registry can't reach.
+func (s *service) needsNewerAnswer() bool {
+	h := s.shard.host
+	return s.lookup.rerun == 1<<fromTimers && h.env.Wall().Sub(h.lookups.answeredWall).Abs() > 2*h.limits.LookupWait.Get()
 }
 
 // rerunIsDue reports whether the registry has just answered for a handler that was undone. The answer would not survive a move.
@@ -139,6 +149,7 @@ func (h *Host) describeLookups() []string {
 func (h *Host) onLookedUp(question uint64) {
 	h.lookups.answered, h.lookups.unsaved = question, true
 	if question == h.lookups.asked {
+		h.lookups.answeredWall = h.lookups.askedWall
 		h.dropForged(h.lookups.askedAt)
 	}
 }
@@ -159,8 +170,8 @@ func (h *Host) advanceLookups() {
 		}
 		return !s.looksUp
 	})
-	if wantsProof || ls.asked == ls.answered && slices.ContainsFunc(ls.services, func(s *service) bool { return s.lookup.question > ls.asked }) {
-		ls.asked, ls.askedAt = ls.asked+1, h.env.Now
+	if wantsProof || ls.asked == ls.answered && slices.ContainsFunc(ls.services, func(s *service) bool { return s.lookup.question > ls.asked || s.needsNewerAnswer() }) {
+		ls.asked, ls.askedAt, ls.askedWall = ls.asked+1, h.env.Now, h.env.Wall()
 		h.tellRegistry(&control.Message{Kind: &control.Message_LookUp{LookUp: ls.asked}})
 	}
 	b := wire.Uint(wire.Uint(wire.Uint(nil, ls.asked), ls.answered), ls.askedAt)
@@ -169,6 +180,7 @@ func (h *Host) advanceLookups() {
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), l.question), l.first[0]), l.first[1]), uint64(l.ahead)<<8|uint64(l.rerun))
 	}
 	h.env.Store.Set(keyspace.Lookups, lookupKey, b)
+	h.env.Store.Set(keyspace.Lookups, lookupTimesKey, wire.Uint(wire.Uint(nil, ls.askedWall), ls.answeredWall))
 	ls.unsaved = false
 }
 
@@ -177,8 +189,12 @@ func (h *Host) loadLookups() {
 	if !ok {
 		return
 	}
-	r := wire.Read(value)
+	r := wire.Read(slices.Clone(value))
 	h.lookups = lookups{asked: r.Uint(), answered: r.Uint(), askedAt: grid.Time(r.Uint())}
+	if value, ok := h.env.Store.Get(keyspace.Lookups, lookupTimesKey); ok { // format 27 has none, so its answer is old
+		times := wire.Read(value)
+		h.lookups.askedWall, h.lookups.answeredWall = grid.Time(times.Uint()), grid.Time(times.Uint())
+	}
 	for r.More() {
 		id, l := grid.ServiceID(r.Uint()), lookup{question: r.Uint(), first: [2]int{int(r.Uint()), int(r.Uint())}}
 		packed := r.Uint()

@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
+	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/testing/knownbug"
 )
@@ -149,15 +151,7 @@ func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
 		g := newBench(t)
 		g.deployFor("acme", 10, 1)
 		g.setQuota(&control.Quota{Millicores: 50})
-		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
-			if byTimer && m.Kind == sandbox.KindCall {
-				return setTimer(h, "stray", m.Now+1)
-			}
-			if err := h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0); err != sandbox.ErrUnknownAddress {
-				return err
-			}
-			return nil
-		}
+		told := g.callAnAbsentAddress(byTimer)
 		g.callTenant(1, "stray", 0)
 		g.wait(time.Millisecond)
 		g.wait(time.Millisecond)
@@ -167,11 +161,47 @@ func TestAWithdrawalDoesNotMakeAWaitingCallLookItsAddressUpAgain(t *testing.T) {
 		g.callTenant(2, "set", grid.Withdrawn)
 		g.passSeconds(2 * time.Second)
 		g.expect(g.host.rows[10].service.lookup.question, "1")
-		g.passSeconds(8 * time.Second)
-		if g.host.lookups.asked != 1 || len(g.answers) != 2 {
+		for range 8 {
+			if g.wait(time.Second); byTimer && g.host.lookups.asked > g.host.lookups.answered { // its answer is kept recent
+				g.answerLookup()
+			}
+		}
+		if !byTimer && g.host.lookups.asked != 1 || len(g.answers) != 2 {
 			t.Errorf("by a timer %t: the group has asked %d times, and answered %d calls", byTimer, g.host.lookups.asked, len(g.answers))
 		}
+		g.expect(*told, fmt.Sprint([]error{executor.ErrRunLater, sandbox.ErrUnknownAddress}))
 	}
+}
+
+// callAnAbsentAddress has a call's handler do that, or a timer that it sets. It returns what each run is told.
+func (g *bench) callAnAbsentAddress(byTimer bool) (told *[]error) {
+	told = new([]error)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if byTimer && m.Kind == sandbox.KindCall {
+			return setTimer(h, "stray", m.Now+1)
+		}
+		err := h.Call([]byte("absent"), []byte("set"), nil, nil, nil, 0)
+		if *told = append(*told, err); err == executor.ErrRunLater {
+			return err
+		}
+		return nil
+	}
+	return told
+}
+
+// L5040. The registry falls silent after its answer, so a deploy may have passed this group over.
+func TestATimerThatHasWaitedForItsQuotaBelievesNoOldAnswer(t *testing.T) {
+	g := newBench(t)
+	g.deployFor("acme", 10, 1)
+	g.setQuota(&control.Quota{Millicores: 50})
+	told := g.callAnAbsentAddress(true)
+	g.callTenant(1, "stray", 0)
+	g.wait(time.Millisecond)
+	g.wait(time.Millisecond)
+	g.setQuota(&control.Quota{Millicores: 50, CpuDebtNanos: int64(6 * time.Second)})
+	g.answerLookup()
+	g.passSeconds(10 * time.Second)
+	g.expect(*told, fmt.Sprint([]error{executor.ErrRunLater, sandbox.ErrNoRoom}))
 }
 
 // awaitQuotaWithALookup has two calls wait for a quota. Their handlers call an address of which the registry has since been asked.
