@@ -20,7 +20,7 @@ var (
 )
 
 // steps are what a node of the last release logs as it goes through a rollout.
-var steps = []string{"staged", "rehearsed", "fenced", "ordered", "switching", "marked", "exec", "started", "opened"}
+var steps = []string{"staged", "rehearsed", "ordered", "switching", "marked", "exec", "started", "opened"}
 
 var groups = []grid.GroupID{0, 1, grid.Registry}
 
