@@ -274,11 +274,12 @@ type BackupResponse struct {
 	Formats       string                 `protobuf:"bytes,6,opt,name=formats,proto3" json:"formats,omitempty"`
 	HoldsAnswers  bool                   `protobuf:"varint,800,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the grid knows STEP_HOLD and STEP_RESUME
 	// Of the services that lost_group has or had, by their ids, in order:
-	Imported      []uint32             `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                       // those that began as imports
-	WithSource    []uint32             `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"` // those of which the source of a move still has the final state
-	Upgrades      []*LastUpgrade       `protobuf:"bytes,803,rep,name=upgrades,proto3" json:"upgrades,omitempty"`                               // of those that have had one
-	Version       uint64               `protobuf:"varint,804,opt,name=version,proto3" json:"version,omitempty"`                                // of the registry's table, for a backup that has begun
-	Wait          *durationpb.Duration `protobuf:"bytes,805,opt,name=wait,proto3" json:"wait,omitempty"`                                       // after trust_clocks: until calls that have no era can run
+	Imported      []uint32             `protobuf:"varint,801,rep,packed,name=imported,proto3" json:"imported,omitempty"`                                                                 // those that began as imports
+	WithSource    []uint32             `protobuf:"varint,802,rep,packed,name=with_source,json=withSource,proto3" json:"with_source,omitempty"`                                           // those of which the source of a move still has the final state
+	Upgrades      []*LastUpgrade       `protobuf:"bytes,803,rep,name=upgrades,proto3" json:"upgrades,omitempty"`                                                                         // of those that have had one
+	Classes       map[string]*Class    `protobuf:"bytes,807,rep,name=classes,proto3" json:"classes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those that are partitions, by their names
+	Version       uint64               `protobuf:"varint,804,opt,name=version,proto3" json:"version,omitempty"`                                                                          // of the registry's table, for a backup that has begun
+	Wait          *durationpb.Duration `protobuf:"bytes,805,opt,name=wait,proto3" json:"wait,omitempty"`                                                                                 // after trust_clocks: until calls that have no era can run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +387,13 @@ func (x *BackupResponse) GetWithSource() []uint32 {
 func (x *BackupResponse) GetUpgrades() []*LastUpgrade {
 	if x != nil {
 		return x.Upgrades
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetClasses() map[string]*Class {
+	if x != nil {
+		return x.Classes
 	}
 	return nil
 }
@@ -1129,7 +1137,7 @@ var File_api_v1_backups_proto protoreflect.FileDescriptor
 
 const file_api_v1_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x02\n" +
+	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x15api/v1/services.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x02\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x05begin\x18\x01 \x01(\tH\x00R\x05begin\x125\n" +
 	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x12@\n" +
@@ -1142,7 +1150,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
-	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xe8\x03\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\"\xfd\x04\n" +
 	"\x0eBackupResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.meridian.v1.BackupStatusR\x06status\x12,\n" +
 	"\x03now\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x16\n" +
@@ -1155,9 +1163,13 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\bimported\x18\xa1\x06 \x03(\rR\bimported\x12 \n" +
 	"\vwith_source\x18\xa2\x06 \x03(\rR\n" +
 	"withSource\x125\n" +
-	"\bupgrades\x18\xa3\x06 \x03(\v2\x18.meridian.v1.LastUpgradeR\bupgrades\x12\x19\n" +
+	"\bupgrades\x18\xa3\x06 \x03(\v2\x18.meridian.v1.LastUpgradeR\bupgrades\x12C\n" +
+	"\aclasses\x18\xa7\x06 \x03(\v2(.meridian.v1.BackupResponse.ClassesEntryR\aclasses\x12\x19\n" +
 	"\aversion\x18\xa4\x06 \x01(\x04R\aversion\x12.\n" +
-	"\x04wait\x18\xa5\x06 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"A\n" +
+	"\x04wait\x18\xa5\x06 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x1aN\n" +
+	"\fClassesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.meridian.v1.ClassR\x05value:\x028\x01\"A\n" +
 	"\vLastUpgrade\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf0\x03\n" +
@@ -1244,7 +1256,7 @@ func file_api_v1_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_v1_backups_proto_goTypes = []any{
 	(SnapshotRequest_Step)(0),     // 0: meridian.v1.SnapshotRequest.Step
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
@@ -1258,34 +1270,38 @@ var file_api_v1_backups_proto_goTypes = []any{
 	(*GroupSnapshot)(nil),         // 9: meridian.v1.GroupSnapshot
 	(*StreamPosition)(nil),        // 10: meridian.v1.StreamPosition
 	(*ServiceSpace)(nil),          // 11: meridian.v1.ServiceSpace
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	nil,                           // 12: meridian.v1.BackupResponse.ClassesEntry
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Class)(nil),                 // 15: meridian.v1.Class
 }
 var file_api_v1_backups_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.BackupRequest.finish:type_name -> meridian.v1.FinishedBackup
-	12, // 1: meridian.v1.BackupRequest.trust_clocks:type_name -> google.protobuf.Timestamp
-	13, // 2: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
-	12, // 3: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
+	13, // 1: meridian.v1.BackupRequest.trust_clocks:type_name -> google.protobuf.Timestamp
+	14, // 2: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
+	13, // 3: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
 	5,  // 4: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
-	12, // 5: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
+	13, // 5: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
 	4,  // 6: meridian.v1.BackupResponse.upgrades:type_name -> meridian.v1.LastUpgrade
-	13, // 7: meridian.v1.BackupResponse.wait:type_name -> google.protobuf.Duration
-	2,  // 8: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
-	13, // 9: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
-	12, // 10: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
-	6,  // 11: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
-	2,  // 12: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
-	0,  // 13: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	13, // 14: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
-	9,  // 15: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	13, // 16: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
-	10, // 17: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	11, // 18: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 7: meridian.v1.BackupResponse.classes:type_name -> meridian.v1.BackupResponse.ClassesEntry
+	14, // 8: meridian.v1.BackupResponse.wait:type_name -> google.protobuf.Duration
+	2,  // 9: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
+	14, // 10: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
+	13, // 11: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
+	6,  // 12: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
+	2,  // 13: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
+	0,  // 14: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
+	14, // 15: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	9,  // 16: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	14, // 17: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
+	10, // 18: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	11, // 19: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	15, // 20: meridian.v1.BackupResponse.ClassesEntry.value:type_name -> meridian.v1.Class
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }
@@ -1293,6 +1309,7 @@ func file_api_v1_backups_proto_init() {
 	if File_api_v1_backups_proto != nil {
 		return
 	}
+	file_api_v1_services_proto_init()
 	file_api_v1_backups_proto_msgTypes[0].OneofWrappers = []any{
 		(*BackupRequest_Begin)(nil),
 		(*BackupRequest_Finish)(nil),
@@ -1304,7 +1321,7 @@ func file_api_v1_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_backups_proto_rawDesc), len(file_api_v1_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

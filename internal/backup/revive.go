@@ -31,6 +31,7 @@ type Service struct {
 	space  store.SpaceID
 	epoch  uint32
 	chunks []chunk
+	table  []chunk // those with its group's copy of the registry's table
 	reader *chunkReader
 	code   *codeReader
 
@@ -67,7 +68,7 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 			code.groups = append(code.groups, chunks[keyspace.Modules])
 		}
 		for _, s := range x.Spaces {
-			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], reader, code, false, nil}); {
+			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], chunks[keyspace.Table], reader, code, false, nil}); {
 			case s.Service == 0:
 				left[s.Move] = found
 			case s.Move != 0:

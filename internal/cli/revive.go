@@ -113,6 +113,7 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		var all []*apiv1.Service
 		all, err = v.list(ctx, new(apiv1.ListServicesRequest))
 		v.callees = catalog.Renumbering(all)
+		err = cmp.Or(err, catalog.DropOtherClasses(ctx, v.loss.Classes))
 	}
 	if err == nil && !group.Retired {
 		err = v.confirm(ctx, m, catalog, retirement)

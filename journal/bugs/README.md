@@ -566,6 +566,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L4011](L4011-a-drill-pruned-the-real-backups.md): a drill pruned the real grid's backups, and `restore` took the drill's.
 - [L4015](L4015-a-classs-export-was-of-no-moment.md): the export of a class held a state that the class never had.
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
+- [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
 
 ## An error was taken for proof of its cause
 

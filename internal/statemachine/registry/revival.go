@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
@@ -33,9 +34,14 @@ func (r *Registry) unsettledMove(s *record.Service) *apiv1.Move {
 }
 
 func (r *Registry) describeLoss(group uint32, loss *apiv1.BackupResponse) {
+	loss.Classes = map[string]*apiv1.Class{}
 	for _, s := range r.services {
-		if (s.Export != "" || s.UnnamedImport) && (s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group) {
+		lost := s.Owner == group || s.Revivals > 0 && s.RevivedFrom == group
+		if lost && (s.Export != "" || s.UnnamedImport) {
 			loss.Imported = append(loss.Imported, s.Id)
+		}
+		if class, isPartition := grid.ClassOf(s.Address); lost && isPartition {
+			loss.Classes[class] = s.Class
 		}
 		if s.Owner == group && r.unsettledMove(s) != nil {
 			loss.WithSource = append(loss.WithSource, s.Id)

@@ -351,3 +351,30 @@ func TestAnOpenCallOfAnotherHistoryEndsAsLostOnTheOperatorsWord(t *testing.T) {
 		})
 	}
 }
+
+// L5043. The second deploy gives the partitions the same numbers, and another secret.
+func TestAClassIsNotRevivedFromAnotherHistorysClassOfTheSameName(t *testing.T) {
+	t.Parallel()
+	u, place := newWarmUser(t), filepath.Join(t.TempDir(), "backups")
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy examples/counter --class kept --partitions 4 --group 1")
+	u.run("backup %s", place)
+	const deployAgain, instances = "deploy examples/counter --class again --partitions 4 --group 1", 12
+	u.run(deployAgain)
+	for i := range instances {
+		u.run("call kept@%d add 100", i)
+		u.run("call again@%d add 100", i)
+	}
+	u.run("backup %s", place)
+
+	r := u.downAndRestore(place, "--id 1")
+	r.run(deployAgain)
+	r.fault("kill", "1")
+	_, said, err := r.try(nil, "revive 1 "+place+" --id 2 --yes --resume")
+	r.must(err)
+	r.contains(said, "begin empty: again#0, again#1, again#2, again#3.")
+	for i := range instances {
+		r.prints(fmt.Sprintf("call kept@%d get", i), "100")
+		r.prints(fmt.Sprintf("call again@%d get", i), "0")
+	}
+}
