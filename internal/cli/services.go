@@ -242,7 +242,7 @@ func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportReques
 	checked.Close()
 	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly, Module: saved[0].Head.Module.GetHash()}
 	err = deleteService(ctx, r, &apiv1.DeleteRequest{Exported: exported}, false)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && !strings.Contains(reason(err), "is being deleted") {
 		return advise(errors.New(printable(reason(err))), "The service goes on. Stop its callers, and run this again.")
 	}
 	return err

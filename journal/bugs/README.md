@@ -359,6 +359,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1845](P1845-add-group-changed-an-older-grid.md): `add-group` on an older grid made a group that couldn't start.
 - [P1841](P1841-replacing-the-only-gateway-failed-halfway.md): replacing the only gateway failed halfway.
 - [L4010](L4010-revive-discarded-a-live-group.md): a second `revive --yes` discarded the confirmed calls of a group that was alive.
+- [L5045](L5045-a-repeated-deletion-replaced-its-export.md): a repeated `delete --export` replaced the file for which the first then deleted the service.
 
 ## Work was not charged at its real cost
 

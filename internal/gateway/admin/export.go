@@ -136,7 +136,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 // whereToExport is refused by the registry for a caller who may not change the service.
 func (s *Server) whereToExport(ctx context.Context, address string) (*apiv1.WhereResponse, error) {
 	where, q := new(apiv1.WhereResponse), &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}
-	return where, s.submit(ctx, &request.Command{ToChange: true, Kind: q}, where, commandTimeout)
+	return where, s.submit(ctx, &request.Command{ToChange: true, ToExport: true, Kind: q}, where, commandTimeout)
 }
 
 func (s *Server) leaderOf(ctx context.Context, group grid.GroupID) (grid.NodeID, error) {

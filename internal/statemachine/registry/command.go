@@ -26,7 +26,9 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	if where := c.GetWhere(); where != nil { // a read: answering it again is right
-		if c.ToChange {
+		if c.ToExport {
+			r.respond(asker, request.NewResponse(r.whereToExport(c, where)))
+		} else if c.ToChange {
 			r.respond(asker, request.NewResponse(r.whereToChange(c, where)))
 		} else {
 			r.respond(asker, request.NewResponse(r.whereFor(c, where)))

@@ -239,7 +239,7 @@ func (r *Registry) delete(c *request.Command, q *apiv1.DeleteRequest) (*apiv1.De
 		return nil, nil, err
 	}
 	if conditional {
-		return nil, nil, errMigrateFirst
+		return nil, nil, cmp.Or(checkAsOf(c, s.ExportedAsOf, "the export of %q", address), errMigrateFirst)
 	}
 	return r.markDeleted(c, s), []uint32{s.Owner}, nil
 }

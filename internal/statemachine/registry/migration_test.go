@@ -118,3 +118,18 @@ func TestTheOwnerDecidesTheDeletionOfAnExportedService(t *testing.T) {
 	h.want("acme", `delete{exported{address:"s1"}}`, "not an address of the tenant")
 	h.want("", `delete{address:"a" exported{address:"b"}}`, "not both")
 }
+
+// L5045.
+func TestNoExportComesBetweenAnotherAndItsDeletion(t *testing.T) {
+	h := newTenancy(t)
+	const export, deletion = `to_change:true to_export:true where{address:"s1"}`, `delete{exported{address:"s1" digest:7}}`
+	h.want("", export, "")
+	delayed := fmt.Sprintf("as_of:%d %s", h.leader.Index(), deletion)
+	h.want("", export, "")
+	h.want("", delayed, "has overtaken")
+
+	_, orders := h.begin(parse(t, fmt.Sprintf("as_of:%d %s", h.leader.Index(), deletion), new(request.Command)))
+	h.want("", export, "is being deleted")
+	h.migrated(orders[0], []byte("its keys have changed"))
+	h.want("", export, "")
+}

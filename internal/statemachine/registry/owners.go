@@ -52,3 +52,27 @@ func (r *Registry) whereToChange(c *request.Command, q *apiv1.WhereRequest) (*ap
 	where.Service.Class = s.Class
 	return where, nil
 }
+
+// whereToExport keeps an export from replacing the file for which a service is then deleted. That deletion compares only digests, and
+// data can change and change back. So no export begins while one waits for the owner, and none that is delayed passes a later export.
+func (r *Registry) whereToExport(c *request.Command, q *apiv1.WhereRequest) (*apiv1.WhereResponse, error) {
+	where, err := r.whereToChange(c, q)
+	if err != nil {
+		return nil, err
+	}
+	s := r.services[where.Service.Id-1]
+	if err := r.checkUndeleted(s); err != nil {
+		return nil, err
+	}
+	s.ExportedAsOf = r.env.Index
+	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
+	return where, nil
+}
+
+// checkUndeleted refuses a service whose owner has yet to decide its deletion.
+func (r *Registry) checkUndeleted(s *record.Service) error {
+	if s.Migration != 0 && r.migrationOf(s).Migration.GetDelete() != nil {
+		return conflict("%q is being deleted, if it is as it was exported: keep that file, and wait for group %d to answer", s.Address, s.Owner)
+	}
+	return nil
+}

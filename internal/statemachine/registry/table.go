@@ -140,8 +140,8 @@ func (r *Registry) still(address string) (*record.Service, error) {
 	if m := r.moves.Of(s.Id); m != nil && !m.View.Staged {
 		return nil, conflict("%q is in move %d, to group %d: wait for that to end, or cancel it", address, m.View.Id, m.View.Destination)
 	}
-	if s.Migration != 0 && r.migrationOf(s).Migration.GetDelete() != nil {
-		return nil, conflict("%q is being deleted, if it is as it was exported: wait for group %d to answer", address, s.Owner)
+	if err := r.checkUndeleted(s); err != nil {
+		return nil, err
 	} else if s.Migration != 0 {
 		return nil, conflict("%q is being upgraded: wait for its migration to end", address)
 	}

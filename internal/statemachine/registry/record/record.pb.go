@@ -865,6 +865,7 @@ type Service struct {
 	PinnedAsOf    uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
 	ModuleAsOf    uint64                 `protobuf:"varint,33,opt,name=module_as_of,json=moduleAsOf,proto3" json:"module_as_of,omitempty"`
 	OrderedAsOf   uint64                 `protobuf:"varint,34,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`
+	ExportedAsOf  uint64                 `protobuf:"varint,720,opt,name=exported_as_of,json=exportedAsOf,proto3" json:"exported_as_of,omitempty"` // the index at which its latest export has begun
 	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
 	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
@@ -1053,6 +1054,13 @@ func (x *Service) GetModuleAsOf() uint64 {
 func (x *Service) GetOrderedAsOf() uint64 {
 	if x != nil {
 		return x.OrderedAsOf
+	}
+	return 0
+}
+
+func (x *Service) GetExportedAsOf() uint64 {
+	if x != nil {
+		return x.ExportedAsOf
 	}
 	return 0
 }
@@ -2227,7 +2235,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xd7\a\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xfe\a\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2252,7 +2260,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"pinnedAsOf\x12 \n" +
 	"\fmodule_as_of\x18! \x01(\x04R\n" +
 	"moduleAsOf\x12\"\n" +
-	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12\x16\n" +
+	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12%\n" +
+	"\x0eexported_as_of\x18\xd0\x05 \x01(\x04R\fexportedAsOf\x12\x16\n" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
 	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\x12\x1a\n" +

@@ -99,6 +99,7 @@ type Command struct {
 	RevivalBackup       string                 `protobuf:"bytes,341,opt,name=revival_backup,json=revivalBackup,proto3" json:"revival_backup,omitempty"`                   // with condemn_group: see v1.RetireGroupRequest
 	RetirementSignature []byte                 `protobuf:"bytes,360,opt,name=retirement_signature,json=retirementSignature,proto3" json:"retirement_signature,omitempty"` // likewise
 	ToChange            bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"`                                  // with where: refuse it unless the subject may change the service
+	ToExport            bool                   `protobuf:"varint,720,opt,name=to_export,json=toExport,proto3" json:"to_export,omitempty"`                                 // with that: an export is about to begin. See Registry.whereToExport
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
 	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
 	ClassSecret    []byte   `protobuf:"bytes,670,opt,name=class_secret,json=classSecret,proto3" json:"class_secret,omitempty"`                // with a deploy of a class: random bytes from the gateway
@@ -223,6 +224,13 @@ func (x *Command) GetRetirementSignature() []byte {
 func (x *Command) GetToChange() bool {
 	if x != nil {
 		return x.ToChange
+	}
+	return false
+}
+
+func (x *Command) GetToExport() bool {
+	if x != nil {
+		return x.ToExport
 	}
 	return false
 }
@@ -3069,7 +3077,7 @@ var File_internal_statemachine_registry_request_request_proto protoreflect.FileD
 
 const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x14api/v1/metrics.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\x84\x13\n" +
+	"4internal/statemachine/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x14api/v1/backups.proto\x1a\x13api/v1/egress.proto\x1a\x13api/v1/groups.proto\x1a\x14api/v1/metrics.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xa2\x13\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -3077,7 +3085,8 @@ const file_internal_statemachine_registry_request_request_proto_rawDesc = "" +
 	"\x06tenant\x18F \x01(\tR\x06tenant\x12&\n" +
 	"\x0erevival_backup\x18\xd5\x02 \x01(\tR\rrevivalBackup\x122\n" +
 	"\x14retirement_signature\x18\xe8\x02 \x01(\fR\x13retirementSignature\x12\x1b\n" +
-	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
+	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x1c\n" +
+	"\tto_export\x18\xd0\x05 \x01(\bR\btoExport\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\"\n" +
 	"\fclass_secret\x18\x9e\x05 \x01(\fR\vclassSecret\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x15\n" +
