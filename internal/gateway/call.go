@@ -108,7 +108,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	var to borrower
 	if lent {
-		to = borrower{b.Tenant, b.Subject, b.Instance(), g.cfg.Router.PartitionOf(address), b.IsUser()}
+		to = borrower{b.Identity(), g.cfg.Router.PartitionOf(address)}
 		if session = g.sessions.take(to, &b.Claims, began); grid.InstanceKey(address) != "" {
 			session = session.nextLease(&b.Claims)
 		}

@@ -27,11 +27,10 @@ type sessionPool struct {
 	swept time.Time
 }
 
-// A borrower is one subject that calls one service or partition. A session counts against its subject there, so it is lent to no other.
-// The instance is its token's: see token.Claims.Session.
+// A borrower is one identity that calls one service or partition. A session counts against its subject there, so it is lent to no other.
 type borrower struct {
-	tenant, subject, instance, address string
-	user                               bool
+	token.Identity
+	address string
 }
 
 type pooledSession struct {

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/wire"
 )
 
 // A Role says what a token may do.
@@ -98,27 +96,6 @@ var (
 // NewID draws a token's id.
 func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 
-// Session returns the grid's name for one of the bearer's sessions. It depends on the tenant and the subject, and not on
-// the token, so a session outlives the token that began it. But a session's leases end each other, whichever instances they are
-// for. So a token for one instance counts as a subject of its own.
-func (c *Claims) Session(name []byte) grid.SessionID {
-	var buffer [256]byte
-	who := buffer[:0]
-	if c.Tenant != "" {
-		who = wire.Bytes(append(who, 0), c.Tenant) // no subject has the length 0
-	}
-	if instance := c.Instance(); instance != "" {
-		who = wire.Bytes(append(who, 0, 0), instance) // nor has any tenant
-	}
-	if c.IsUser() {
-		who = append(who, 0, 0, 0) // nor has any instance. So a user never shares sessions with a token of the grid's
-	}
-	who = wire.Bytes(who, c.Subject)
-	sum, subject := sha256.Sum256(append(who, name...)), sha256.Sum256(who)
-	copy(sum[4:8], subject[:]) // see grid.SessionID.Subject
-	return grid.SessionID{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
-}
-
 // Instance returns the address of the only instance that the token may call, or "".
 func (c *Claims) Instance() string {
 	if grid.InstanceKey(c.Service) == "" {
@@ -182,6 +159,10 @@ type payload struct {
 	Pass     bool   `json:"pass,omitempty"`
 	Tenant   string `json:"tenant,omitempty"`
 	Service  string `json:"service,omitempty"`
+}
+
+func (p *payload) claims() Claims {
+	return Claims{ID: p.ID, Subject: p.Subject, Tenant: p.Tenant, Service: p.Service, Role: p.Role, Rate: p.Rate, InFlight: p.InFlight, Pass: p.Pass}
 }
 
 // A Key signs and checks a grid's tokens. Whoever holds it can make any token.
@@ -267,7 +248,7 @@ func (k Key) Sign(c Claims) (string, error) {
 
 // Verify returns the claims of a token that k has signed, and that has not expired by now.
 func (k Key) Verify(token string, now time.Time) (Claims, error) {
-	if len(token) > maxTokenBytes || k.Check() != nil {
+	if len(token) > maxTokenBytes || !wellSpelled(token) || k.Check() != nil {
 		return Claims{}, ErrInvalid
 	}
 	var p payload
@@ -279,8 +260,8 @@ func (k Key) Verify(token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, ErrInvalid
 	}
-	c := Claims{ID: p.ID, Subject: p.Subject, Role: p.Role, Expires: p.ExpiresAt.Time, Rate: p.Rate, InFlight: p.InFlight, Pass: p.Pass}
-	if c.Tenant, c.Service = p.Tenant, p.Service; c.check() != nil || p.Issuer != c.issuer() {
+	c := p.claims()
+	if c.Expires = p.ExpiresAt.Time; c.check() != nil || p.Issuer != c.issuer() {
 		return Claims{}, ErrInvalid
 	}
 	return c, nil

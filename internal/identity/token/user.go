@@ -167,6 +167,8 @@ var userParser = jwt.NewParser(jwt.WithStrictDecoding(), jwt.WithoutClaimsValida
 func VerifyUser(token string, now time.Time, keyOf func(tenant, id string) *UserKey) (Claims, error) {
 	if len(token) > maxTokenBytes {
 		return Claims{}, errTooLong(token)
+	} else if !wellSpelled(token) {
+		return Claims{}, ErrInvalid
 	}
 	var p userPayload
 	failure := ErrInvalid
