@@ -41,7 +41,8 @@ type Config struct {
 	Gateways []string
 	Token    string
 	// RenewToken, if set, is asked for a token when there is none, and whenever a gateway refuses the last, as it does one that has expired.
-	// Calls that are under way go on with the new one, which must have the same subject. If it fails they fail, so it should retry what may pass.
+	// Calls that are under way go on with the new one. If it fails they fail, so it should retry what may pass. They also fail, as
+	// ErrOutcomeUnknown, if the new token has other sessions: see docs/users.md.
 	RenewToken func(context.Context) (string, error)
 	// CA holds, in PEM, the certificates that the gateways' are checked against. The default is the system's.
 	CA []byte

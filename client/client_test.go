@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type desk struct {
 	attempts chan attempt
 	endings  chan string
 	session  *Session
+	expired  atomic.Value // a token
 }
 
 type attempt struct {
@@ -51,7 +53,7 @@ func newDesk(t *testing.T, cfg Config) *desk {
 }
 
 func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get("Authorization") == "Bearer wrong" {
+	if secret := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "); secret == "wrong" || secret == d.expired.Load() {
 		w.WriteHeader(http.StatusUnauthorized)
 		json.NewEncoder(w).Encode(outcome.Unauthenticated.Problem("no"))
 		return

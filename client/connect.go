@@ -22,6 +22,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/identity/token"
 	"meridian/internal/platform/dial"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
@@ -38,12 +39,13 @@ type connection struct {
 	net.Conn
 	socket                 net.Conn // under any TLS
 	in                     *bufio.Reader
-	takesEras, takesDoubts bool          // an older gateway does not
-	givesEras              bool          // likewise: it answers questions for them
-	takesQueries           bool          // likewise
-	unready                bool          // it failed /readyz as the connection was made
-	rate                   int           // the token's, if it has one and the gateway says so
-	roundTrip              time.Duration // the quickest of its handshake and its pings, which pass through any proxy
+	identity               token.Identity // of its token
+	takesEras, takesDoubts bool           // an older gateway does not
+	givesEras              bool           // likewise: it answers questions for them
+	takesQueries           bool           // likewise
+	unready                bool           // it failed /readyz as the connection was made
+	rate                   int            // the token's, if it has one and the gateway says so
+	roundTrip              time.Duration  // the quickest of its handshake and its pings, which pass through any proxy
 	*watch
 }
 
@@ -60,7 +62,7 @@ func (c *Client) connect(ctx context.Context, gateway *url.URL, silence time.Dur
 	return conn, err
 }
 
-func (c *Client) connectAs(ctx context.Context, token string, gateway *url.URL, silence time.Duration) (*connection, error) {
+func (c *Client) connectAs(ctx context.Context, secret string, gateway *url.URL, silence time.Duration) (*connection, error) {
 	socket, err := dialer.Dial(ctx, net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)), silence)
 	if err != nil {
 		return nil, err
@@ -68,7 +70,7 @@ func (c *Client) connectAs(ctx context.Context, token string, gateway *url.URL, 
 	ctx, cancel := context.WithTimeout(ctx, handshakeRoundTrips*silence)
 	defer cancel()
 	w := &watch{silence: silence, began: time.Now(), uplink: uplinkOf(socket)}
-	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w}
+	conn := &connection{Conn: watchedSocket{socket, w}, socket: socket, watch: w, identity: token.IdentityOf(secret)}
 	if gateway.Scheme == "https" {
 		config := c.tls.Clone()
 		config.ServerName, config.NextProtos = gateway.Hostname(), []string{"http/1.1"}
@@ -76,7 +78,7 @@ func (c *Client) connectAs(ctx context.Context, token string, gateway *url.URL, 
 	}
 	conn.in = bufio.NewReaderSize(conn, 64<<10)
 	disarm := context.AfterFunc(ctx, func() { conn.Close() })
-	err = upgrade(conn, token, gateway)
+	err = upgrade(conn, secret, gateway)
 	conn.roundTrip = time.Since(w.began)
 	if !disarm() {
 		err = ctx.Err()

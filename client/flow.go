@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -485,6 +486,7 @@ func (l *link) dropIdleFlows() {
 			delete(l.flows, key)
 		}
 	}
+	maps.DeleteFunc(l.strays, func(key flowKey, _ time.Duration) bool { return !l.mayBeOvertaken(key) })
 	l.dropSpareEras()
 	l.dropSpareNames()
 }

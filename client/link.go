@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian/internal/identity/token"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/protocol/wire"
@@ -51,6 +52,8 @@ type link struct {
 	backAt     time.Duration // when a connection last ended a silence of flowTTL
 	fruitful   time.Duration // when the connection was made, or last brought an outcome
 	flows      map[flowKey]*flow
+	identity   token.Identity            // whose sessions those have: see identity.go
+	strays     map[flowKey]time.Duration // until when a call that was sent under another may run
 	eras       eras
 	spareNames map[string][]spareName // by partition, the latest last
 	busy       []*flow                // all that have calls, and until the next sweep some that no longer do
@@ -77,7 +80,7 @@ func newLink(c *Client, index int) *link {
 	return &link{
 		client: c, gateway: index, wake: make(chan struct{}, 1),
 		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{},
-		questions: map[uint64]*flow{}, left: map[string]int{}, spareNames: map[string][]spareName{},
+		questions: map[uint64]*flow{}, left: map[string]int{}, spareNames: map[string][]spareName{}, strays: map[flowKey]time.Duration{},
 	}
 }
 
@@ -134,6 +137,11 @@ func (l *link) add(key flowKey, c *call) {
 	if l.closed {
 		l.client.release(len(c.payload))
 		l.fail(c, &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: errClosed.Error()})
+		return
+	}
+	if l.mayBeOvertaken(key) {
+		l.client.release(len(c.payload))
+		l.fail(c, l.behindStray(key))
 		return
 	}
 	l.start()
@@ -354,6 +362,7 @@ func (l *link) disconnected(err error) {
 
 // connected needs the lock.
 func (l *link) connected(conn *connection) {
+	l.assume(conn.identity)
 	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowTTL {
 		l.backAt = l.now
 	}

@@ -66,6 +66,11 @@ func TestATypeScriptSubscriptionRenewsItsTokenThroughAnOutage(t *testing.T) {
 	}
 }
 
+// L4009.
+func TestATypeScriptCallIsNotResentUnderAnotherIdentity(t *testing.T) {
+	runModel(t, compileTypeScript(t), "otherOwner", "node")
+}
+
 // L2020, L2024.
 func TestTheTypeScriptClientTakesNoPartOfAReplyForTheWhole(t *testing.T) {
 	dir := compileTypeScript(t)

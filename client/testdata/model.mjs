@@ -140,6 +140,33 @@ await {
     want([await finish(client.text("s", "m", "200")), questions], "200,0");
   },
 
+  // L4009: a call has run, its answer is lost, and its token is renewed.
+  async otherOwner() {
+    const jwt = (alg, claims) => [{ alg }, claims, 0].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+    const grids = (service, jti) => jwt("HS256", { tenant: "acme", sub: "zoë?>", service, jti }), users = (jti) => jwt("EdDSA", { iss: "acme", sub: "zoë?>", jti });
+    for (const [first, second, same] of [
+      [users(1), users(2), true], [grids("acme:cart", 1), grids(undefined, 2), true], [grids("acme:cart@a", 1), grids("acme:cart@a", 2), true],
+      [grids("acme:cart", 1), users(2), false], [grids("acme:cart@a", 1), grids("acme:cart", 2), false],
+    ]) {
+      const tokens = [first, second], client = new Client({ gateways: ["http://one"], token: () => tokens.shift() });
+      const before = new Service(), after = same ? before : new Service();
+      after.ran = before.ran;
+      globalThis.fetch = async (url, request) => {
+        if (request.headers.Authorization === `Bearer ${second}`) return respond(url.includes("/idle/") ? { reply: "idle" } : after.serve(request));
+        if (before.ran.length > 0) return respond(refusal("unauthenticated"));
+        if (url.includes("/idle/")) return respond({ reply: "idle" });
+        before.serve(request);
+        throw new TypeError("no connection");
+      };
+      const told = [await finish(client.text("idle", "m"))];
+      for (const call of ["1", "2"]) told.push(await finish(client.text("s", "m", call)));
+      told.push(await finish(client.text("idle", "m")));
+      now += 361_000;
+      told.push(await finish(client.text("s", "m", "3")));
+      want(`${told}; ${before.ran}`, same ? "idle,1,2,idle,3; 1,2,3" : "idle,outcome_unknown unavailable,refusal unavailable,idle,3; 1,3");
+    }
+  },
+
   // A call whose question gets no era has not been sent. An old gateway knows no questions, and is sent the call.
   async questions() {
     seesQuestions = oldGateway = true;

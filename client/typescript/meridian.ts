@@ -3,7 +3,7 @@
 export interface Options {
   /** The gateways' URLs. A call that gets no answer is sent again through the next. */
   gateways: string[];
-  /** A function is asked at first, and whenever a gateway refuses its last token, as it does one that has expired. Each must have the same subject. */
+  /** A function is asked at first, and whenever a gateway refuses its last token, as it does one that has expired. Each should have the same sessions: see docs/users.md. */
   token: string | (() => string | Promise<string>);
   /** How long a call is tried, once the calls before it have ended. The default is 30 s. */
   timeoutMs?: number;
@@ -59,15 +59,17 @@ interface Wait {
 }
 
 /** A Token is one answer of Options.token. */
-type Token = Promise<string>;
+type Token = Promise<string> & { owner?: string };
 
 /** A Flow is this client's calls to one service. */
 class Flow {
   session = "";
+  owner?: string; // of that session, once it has been used: see ownerOf
   partition?: string; // if the address is an instance's: see Client.restart
   start = 0; // the number before the session's first call to this address
   used = 0; // the session's last number that has an outcome
   inDoubt = false; // the number after that may yet run, though its caller has stopped waiting
+  doubtAge = () => 0;
   withdrawsOwn = false; // how far endDoubt has come
   owed = false; // the service keeps a large outcome for that number
   usedAt = -Infinity;
@@ -82,6 +84,7 @@ class Flow {
 const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
 const eraMs = 2 * 60_000; // an era lasts for 10 minutes, of which a gateway may have used some, and a call may need 5
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
+const strayMs = 6 * 60_000; // an attempt may run for 5 minutes after its stamp, which may be 1 ahead
 const oldStampMs = 150_000; // a stamp lasts for twice this
 const neverReached = 2 ** 52; // by a session's numbers
 const leaseCalls = 2 ** 32; // the numbers of one lease
@@ -107,6 +110,8 @@ const sessionLost = ["gap", "unknown_session"];
 const needsStamp = ["stale_era", "bad_stamp"];
 const eraQuestion = "era"; // in place of an identity
 const deadlinePassed = "the call's deadline had passed when its turn came";
+// Under another owner a session's name is another session's. A resend would run again, and nothing can withdraw an earlier attempt. So no request is sent.
+const otherOwner: Problem = { kind: "refusal", code: "unavailable", detail: "It was sent with a token of another kind or subject, which has other sessions.", retryable: false };
 
 /** A Client sends each call until it has an outcome, and it runs at most once. Its calls to one service run one at a time, in order. */
 export class Client {
@@ -225,6 +230,10 @@ export class Client {
         throw failure(refusal && answer.problem.detail === deadlinePassed ? refusal : answer.problem);
       }
       const { problem } = answer as { problem: Problem };
+      if (problem === otherOwner && !inDoubt && !unseen) {
+        this.restart(flow);
+        continue;
+      }
       this.mendClock(identity, answer);
       inDoubt ||= problem.kind === "outcome_unknown";
       unseen ||= !lasting.includes(problem.code);
@@ -245,7 +254,7 @@ export class Client {
       if (problem.reason === "expired") {
         this.restart(flow);
       } else if (inDoubt || unseen) {
-        Object.assign(flow, { inDoubt: true, usedAt: Date.now() });
+        Object.assign(flow, { inDoubt: true, doubtAge: stopwatch(), usedAt: Date.now() });
       } else {
         this.restart(flow); // so that no later call can be given the outcome of an unseen request that comes late
       }
@@ -307,6 +316,7 @@ export class Client {
       const own = flow.withdrawsOwn, number = flow.used + (own ? 1 : 2), identity = this.identify(flow, number);
       const answer = await this.post(flow, { path: flow.path, identity, received: number - 1, inDoubt: true, withdrawn: true }, attempt >> 1, wait);
       const problem = "problem" in answer ? answer.problem : undefined, lost = sessionLost.includes(problem?.code ?? "");
+      if (problem === otherOwner && flow.doubtAge() > strayMs) return this.restart(flow);
       const wrongTime = this.mendClock(identity, answer); // then it is only this request that has expired
       if (!problem || hadTurn(answer) || (problem.reason === "expired" && !wrongTime) || (own && lost)) {
         Object.assign(flow, { used: number, owed: own && isLarge(answer) });
@@ -351,7 +361,7 @@ export class Client {
     this.acknowledge(flow);
     const fresh = () => ({ session: crypto.getRandomValues(new Uint32Array(4)).join("-"), start: flow.partition ? leaseCalls : 0 });
     const { session, start } = this.spareSessions.get(flow.partition ?? "")?.pop() ?? fresh();
-    Object.assign(flow, { session, start, used: start, inDoubt: false, withdrawsOwn: false });
+    Object.assign(flow, { session, owner: undefined, start, used: start, inDoubt: false, withdrawsOwn: false });
   }
 
   /** Takes a flow that has no calls. If it is an instance's, and nothing is in doubt, its session is spare. */
@@ -419,6 +429,8 @@ export class Client {
   private async post(flow: Flow, request: Attempt, attempt: number, wait: Wait): Promise<Answer> {
     const { end, answered, unwilling } = wait, token = this.tokenFor(wait), secret = await this.secretOf(token, wait);
     if (typeof secret !== "string") return { problem: secret };
+    const owner = (token.owner ??= ownerOf(secret)), inSession = request.identity && request.identity !== eraQuestion;
+    if (inSession && (flow.owner ??= owner) !== owner) return { problem: otherOwner };
     // Any gateway may fall silent, and must leave time to go back to one that is not. It leaves more if it has yet to answer, and another has.
     const gateway = this.gateway, left = end - performance.now();
     const share = answered.size > 0 && !answered.has(gateway) ? left / 4 : Math.max(left / 2, Math.min(left, firstAttemptMs));
@@ -502,7 +514,7 @@ export class Subscription implements AsyncIterableIterator<Published> {
         await this.open().catch((error) => { if (!this.closing.signal.aborted) throw error; });
       } else if (id !== undefined && data !== undefined) {
         const gap = event === "gap", text = gap ? "" : data;
-        const body = event === "base64" ? Uint8Array.from(atob(data), (c) => c.charCodeAt(0)) : new TextEncoder().encode(text);
+        const body = event === "base64" ? fromBase64(data) : new TextEncoder().encode(text);
         return { done: false, value: { id: (this.lastId = id), gap, body, text: event === "base64" ? decode(body) : text } };
       }
     }
@@ -628,6 +640,16 @@ function checkToken(token: string): string {
   return token.trim();
 }
 
+/** Says whose a token's sessions are, as a gateway does: its tenant's and subject's, apart for users, and apart for each instance that a token is confined to. */
+function ownerOf(token: string): string {
+  try {
+    const [header, claims] = token.split(".", 2).map((part) => JSON.parse(decode(fromBase64(part.replace(/-/g, "+").replace(/_/g, "/")))));
+    return JSON.stringify(header.alg === "HS256" ? [claims.tenant, claims.sub, /@./.test(claims.service) && claims.service] : [claims.iss, claims.sub]);
+  } catch {
+    return ""; // no gateway accepts it
+  }
+}
+
 /** These are what the client uses of fetch's request and response. */
 type Outgoing = Omit<RequestInit, "headers"> & { headers?: Record<string, string> };
 
@@ -670,6 +692,7 @@ function pathOf(names: string[]): string {
 }
 
 const decode = (reply: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(reply);
+const fromBase64 = (text: string) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 const waitOf = (ms: number): Wait => ({ end: performance.now() + ms, tokens: new Set(), answered: new Set(), unwilling: new Set() });
 const stampOf = (identity: string) => +identity.split("/")[2];
 const hadTurn = (answer: Answer) => "reply" in answer || answer.problem.kind === "reject" || answer.problem.reason === "no_reply";
