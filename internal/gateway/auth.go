@@ -233,15 +233,11 @@ func (d *denial) retryAfter() time.Duration {
 
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, rule token.Rule, w weight) (*bearer, *denial) {
-	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
-	if errors.Is(err, errNoList) {
-		g.bearers.revoked.await(r.Context())
-		b, err = g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
-	}
+	b, err := g.authenticate(r.Context(), r.Header.Get("Authorization"))
 	paid := err == nil && visitorOf(r).recognise(b, r.ProtoMajor > 1)
 	var d *denial
 	switch {
-	case errors.Is(err, errNoList), errors.Is(err, errNoKeys):
+	case errors.Is(err, errNoList), errors.Is(err, errNoKeys), errors.Is(err, errNoTime):
 		d = &denial{outcome.Unavailable, err.Error()}
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}

@@ -92,6 +92,7 @@ const (
 // A Gateway serves until Shutdown.
 type Gateway struct {
 	cfg       Config
+	began     time.Time
 	server    *http.Server
 	admin     *admin.Server
 	bearers   *bearers
@@ -126,14 +127,14 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg, strangers: newStrangers(), listeners: newListeners(), writers: newWriters(runtime.GOMAXPROCS(0))}
+	g := &Gateway{cfg: cfg, began: time.Now(), strangers: newStrangers(), listeners: newListeners(), writers: newWriters(runtime.GOMAXPROCS(0))}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Sizes: cfg.Sizes, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
 		Upgrader: cfg.Upgrader,
 	})
 	var err error
-	if g.bearers, err = newBearers(cfg.Key, cfg.Dir, cfg.Router.Now); err != nil {
+	if g.bearers, err = newBearers(cfg.Key, cfg.Dir, cfg.Router.AgreedNow); err != nil {
 		cfg.Log.Warn("can't read the list of revoked tokens, and lets nobody in until the registry has given it again", "error", err)
 	}
 	g.revoked.hasten, g.revoked.patience = make(chan struct{}, 1), spreadTimeout
@@ -264,7 +265,7 @@ func (g *Gateway) unready() string {
 	switch stats := g.cfg.Router.Stats(); {
 	case g.stopping.Load():
 		return "stopping"
-	case stats.Leaders == 0:
+	case stats.Leaders == 0 || !g.knowsTime():
 		return "waiting for a group to have a leader"
 	case !g.bearers.revoked.known():
 		return "waiting for the registry's list of revoked tokens"
@@ -296,8 +297,8 @@ func (g *Gateway) keepHouse() {
 		g.bearers.followKeys()
 		g.saveRevocations(time.After(saveTimeout))
 		g.revoked.publish(&g.bearers.revoked, confirmed)
-		g.bearers.sweep(g.cfg.Router.Now())
-		g.bearers.users.sweep(g.cfg.Router.Now())
+		g.bearers.sweep(g.cfg.Router.AgreedNow())
+		g.bearers.users.sweep(g.cfg.Router.AgreedNow())
 		g.sessions.sweep(time.Now())
 		g.acks.send(g.cfg.Router, time.Now().Add(-ackDelay))
 		select {

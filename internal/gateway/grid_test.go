@@ -50,6 +50,8 @@ type testGrid struct {
 	noErasFor *router.Router  // it is told no era
 	eraless   int             // attempts at calls that had no era
 	peers     int             // how many gateways know of each other
+	ahead     time.Duration   // the groups' time, of the gateways' clocks
+	timeless  bool            // no leader tells that time
 }
 
 type testService struct {
@@ -104,11 +106,18 @@ func (n testNetwork) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	}
 }
 
+func (g *testGrid) leadersFrame() []byte {
+	if g.timeless {
+		return grid.Leadership{Term: 1, Known: true}.Frame()
+	}
+	return grid.GroupTime{Wall: grid.Time(time.Now().Add(g.ahead).UnixNano())}.Append(grid.Leadership{Term: 1, Known: true}.FrameWithCount(0))
+}
+
 func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[uint16][]byte {
 	replies := map[uint16][]byte{}
 	switch grid.FrameKind(frame[0]) {
 	case grid.FrameProbe:
-		replies[gateway] = grid.Leadership{Term: 1, Known: true}.Frame()
+		replies[gateway] = g.leadersFrame()
 	case grid.FrameAsk:
 		id, body, _ := grid.DecodeExchange(frame[1:])
 		if !g.mute && (group != grid.Registry || !g.noAnswers) {
@@ -250,9 +259,10 @@ func (g *testGrid) open(index uint16, cfg Config) *testGateway {
 	w := process.New(testNetwork{g, index}, new(process.Clock))
 	cfg.Key, cfg.Router = g.key, router.New(router.Config{Gateway: index, Gateways: router.FixedGateways(g.peers), Groups: 2, Sizes: grid.AllOf(1)}, w)
 	cfg.Fanout = fanout.New(endlessTopics{}, w, nil)
-	g.change(func() { g.routers[index] = cfg.Router })
+	var greeting []byte
+	g.change(func() { g.routers[index], greeting = cfg.Router, g.leadersFrame() })
 	for _, group := range []grid.GroupID{0, 1, grid.Registry} {
-		cfg.Router.Receive(grid.NodeID{Group: group}, grid.Leadership{Term: 1, Known: true}.Frame())
+		cfg.Router.Receive(grid.NodeID{Group: group}, greeting)
 	}
 	cfg.Groups, cfg.Sizes, cfg.Check = []grid.GroupID{0, 1}, grid.AllOf(1), func([]byte) error { return nil }
 	gateway, err := New(cfg)

@@ -38,7 +38,7 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 	if life <= 0 {
 		return nil, invalid("a token's life must be positive")
 	}
-	now := s.cfg.Router.Now()
+	now := s.cfg.Router.AgreedNow()
 	claims := token.Claims{ID: token.NewID(), Subject: r.Msg.Subject, Role: role, Expires: now.Add(life), Rate: int(r.Msg.Rate), InFlight: int(r.Msg.InFlight)}
 	claims.Tenant, claims.Service = r.Msg.Tenant, r.Msg.Service
 	parent := ""

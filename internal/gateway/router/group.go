@@ -15,6 +15,7 @@ type links struct {
 	*env
 	groups  map[grid.GroupID]*group
 	ordered []*group // the same, in the order of first use
+	agreed  agreedClock
 
 	met      func(*group) // is told of each new group
 	regained func(*group) // is told of a new leader or path: what was sent before may be lost

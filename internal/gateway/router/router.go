@@ -86,7 +86,7 @@ func New(cfg Config, w world.World) *Router {
 	r := &Router{env: e}
 	e.after = r.after
 	r.links = &links{
-		env: e, groups: map[grid.GroupID]*group{}, regained: r.resend,
+		env: e, groups: map[grid.GroupID]*group{}, regained: r.resend, agreed: agreedClock{known: make(chan struct{})},
 		met: func(g *group) { g.barred = r.lease.bars(g) },
 	}
 	r.asker = &asker{env: e, links: r.links, exchanges: map[uint64]*exchange{}}
@@ -113,7 +113,7 @@ func New(cfg Config, w world.World) *Router {
 }
 
 // Now returns the gateway's wall clock, without its brief steps. It may still be wrong and may jump,
-// so it is no measure of durations.
+// so it is no measure of durations. See AgreedNow.
 func (r *Router) Now() time.Time { return time.Unix(0, int64(r.wall.Now())) }
 
 // Self names the gateway that the router serves.
@@ -155,7 +155,10 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 				r.links.takeHint(g, from.Index, by, hint)
 			}
 			if t, ok := grid.DecodeGroupTime(content); ok && g.leads(from.Index) {
-				g.time, g.timeAt = t, r.now
+				first := g.time.Wall == 0
+				if g.time, g.timeAt = t, r.now; first {
+					r.links.agreeOnTime()
+				}
 			}
 			// A count that has come by another path than the answers may have overtaken some.
 			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path && g.takeAnswerCount(from.Index, count) {
@@ -257,6 +260,7 @@ func (r *Router) survey() {
 	r.tracker.claims.forgetSettled(r.now)
 	r.sampleQueues()
 	r.tracker.findLongWaits()
+	r.links.agreeOnTime()
 	for _, g := range r.links.ordered {
 		g.answerTime.age()
 		r.links.survey(g)
