@@ -476,11 +476,12 @@ type BackupStatus struct {
 	Origins      []*BackupOrigin        `protobuf:"bytes,801,rep,name=origins,proto3" json:"origins,omitempty"`                             // the backups that it was restored from, oldest first
 	LastUnnamed  string                 `protobuf:"bytes,802,opt,name=last_unnamed,json=lastUnnamed,proto3" json:"last_unnamed,omitempty"`  // its last backup before its history had a name
 	// Until somebody vouches for the clocks, these run no call that has no era:
-	RestoreUnvouched bool   `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"` // all services
-	RevivedUnvouched uint32 `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"` // so many that were revived
-	EgressHeld       bool   `protobuf:"varint,690,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"`                   // it has been restored with allowed hosts, and sends them nothing until ResumeEgress
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	RestoreUnvouched  bool   `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"`      // all services
+	RevivedUnvouched  uint32 `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"`      // so many that were revived
+	EgressHeld        bool   `protobuf:"varint,690,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"`                        // it has been restored with allowed hosts, and sends them nothing until ResumeEgress
+	SuspendedUserKeys uint32 `protobuf:"varint,806,opt,name=suspended_user_keys,json=suspendedUserKeys,proto3" json:"suspended_user_keys,omitempty"` // see UserKey.suspended
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupStatus) Reset() {
@@ -595,6 +596,13 @@ func (x *BackupStatus) GetEgressHeld() bool {
 		return x.EgressHeld
 	}
 	return false
+}
+
+func (x *BackupStatus) GetSuspendedUserKeys() uint32 {
+	if x != nil {
+		return x.SuspendedUserKeys
+	}
+	return 0
 }
 
 // A BackupOrigin says how much of an earlier history a restored grid shares.
@@ -1172,7 +1180,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.meridian.v1.ClassR\x05value:\x028\x01\"A\n" +
 	"\vLastUpgrade\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf0\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa1\x04\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
@@ -1186,7 +1194,8 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x11restore_unvouched\x18\xa3\x06 \x01(\bR\x10restoreUnvouched\x12,\n" +
 	"\x11revived_unvouched\x18\xa4\x06 \x01(\rR\x10revivedUnvouched\x12 \n" +
 	"\vegress_held\x18\xb2\x05 \x01(\bR\n" +
-	"egressHeld\"o\n" +
+	"egressHeld\x12/\n" +
+	"\x13suspended_user_keys\x18\xa6\x06 \x01(\rR\x11suspendedUserKeys\"o\n" +
 	"\fBackupOrigin\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +

@@ -123,6 +123,7 @@ type UserKey struct {
 	PublicKey     string                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // in PEM
 	Added         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=added,proto3" json:"added,omitempty"`
 	AddedBy       string                 `protobuf:"bytes,5,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"` // a subject
+	Suspended     bool                   `protobuf:"varint,6,opt,name=suspended,proto3" json:"suspended,omitempty"`           // by a restore: its tokens are refused until the key is added again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *UserKey) GetAddedBy() string {
 		return x.AddedBy
 	}
 	return ""
+}
+
+func (x *UserKey) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type AddUserKeyRequest struct {
@@ -1140,14 +1148,15 @@ const file_api_v1_tenants_proto_rawDesc = "" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x1a\n" +
 	"\bservices\x18\x05 \x01(\rR\bservices\x12\x18\n" +
 	"\amodules\x18\x06 \x01(\rR\amodules\x121\n" +
-	"\tuser_keys\x18\a \x03(\v2\x14.meridian.v1.UserKeyR\buserKeys\"\xa3\x01\n" +
+	"\tuser_keys\x18\a \x03(\v2\x14.meridian.v1.UserKeyR\buserKeys\"\xc1\x01\n" +
 	"\aUserKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\talgorithm\x18\x02 \x01(\tR\talgorithm\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\tR\tpublicKey\x120\n" +
 	"\x05added\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05added\x12\x19\n" +
-	"\badded_by\x18\x05 \x01(\tR\aaddedBy\"Z\n" +
+	"\badded_by\x18\x05 \x01(\tR\aaddedBy\x12\x1c\n" +
+	"\tsuspended\x18\x06 \x01(\bR\tsuspended\"Z\n" +
 	"\x11AddUserKeyRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +

@@ -166,5 +166,8 @@ func backupLines(s *apiv1.BackupStatus) (lines []string) {
 	if s.GetEgressHeld() {
 		lines = append(lines, egressHeld)
 	}
+	if n := int(s.GetSuspendedUserKeys()); n > 0 {
+		lines = append(lines, fmt.Sprintf(`the restore has suspended %s for tenants' users: see "meridian user-key resume --help"`, counted(n, "key")))
+	}
 	return append(lines, clockLines(s)...)
 }

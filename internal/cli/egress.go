@@ -119,7 +119,8 @@ func egressResumeCommand() *cobra.Command {
 		Use:   "resume",
 		Short: "Let a restored grid send requests",
 		Long: `A restored grid may be a drill, so its services' requests wait until you run this.
-Those that were open in the backup are then sent again, with the Idempotency-Key that they had.`,
+Those that were open in the backup are then sent again, with the Idempotency-Key that they had.
+The allowed hosts are those of the backup. So first look at "meridian egress list", and deny again any that was denied since.`,
 		Example: "  meridian egress resume",
 		Args:    arguments(),
 		RunE: online(func(ctx context.Context, r *remote, _ []string) error {

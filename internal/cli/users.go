@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ To rotate, add a new key, sign with that, and remove the old one once its tokens
 		Args:    arguments(),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(userKeyCreateCommand(), userKeyAddCommand(), userKeyListCommand(), userKeyRemoveCommand())
+	cmd.AddCommand(userKeyCreateCommand(), userKeyAddCommand(), userKeyListCommand(), userKeyRemoveCommand(), userKeyResumeCommand())
 	return cmd
 }
 
@@ -133,10 +134,14 @@ func userKeyListCommand() *cobra.Command {
 				return err
 			}
 			return r.print(list, func(w io.Writer) {
-				t, keys := newTable(w, "TENANT", "KEY", "ALGORITHM", "ADDED", "BY"), 0
+				t, keys := newTable(w, "TENANT", "KEY", "ALGORITHM", "ADDED", "BY", "STATE"), 0
 				for _, tenant := range list.Tenants {
 					for _, k := range tenant.UserKeys {
-						t.row(tenant.Name, k.Id, k.Algorithm, timeText(k.Added.AsTime()), k.AddedBy)
+						state := "in force"
+						if k.Suspended {
+							state = "suspended"
+						}
+						t.row(tenant.Name, k.Id, k.Algorithm, timeText(k.Added.AsTime()), k.AddedBy, state)
 						keys++
 					}
 				}
@@ -165,6 +170,37 @@ func userKeyRemoveCommand() *cobra.Command {
 				return err
 			}
 			return r.say(t, "The key %s of %s is removed, and its tokens are refused.", args[0], t.Name)
+		}),
+	}
+	cmd.Flags().StringVar(&tenant, "tenant", "", whoseKey)
+	return cmd
+}
+
+func userKeyResumeCommand() *cobra.Command {
+	var tenant string
+	cmd := &cobra.Command{
+		Use:   "resume ID",
+		Short: "Put a key back in force after a restore",
+		Long: `A restore suspends all keys, since some may have been removed after the backup. "meridian user-key list" shows them.
+Resume each that is still in use, and remove the others.`,
+		Example: "  meridian user-key resume 7f3a9c01d2e4b856 --tenant acme",
+		Args:    arguments("ID"),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			list, err := ask(ctx, r, r.api.ListTenants, &apiv1.ListTenantsRequest{Name: tenant})
+			if err != nil {
+				return err
+			} else if len(list.Tenants) != 1 {
+				return misuse(r.cmd, errors.New("name the key's tenant with --tenant"))
+			}
+			t := list.Tenants[0]
+			i := slices.IndexFunc(t.UserKeys, func(k *apiv1.UserKey) bool { return k.Id == args[0] })
+			if i < 0 {
+				return fmt.Errorf("the tenant %q has no key %.64q: see meridian user-key list", t.Name, args[0])
+			}
+			if t, err = ask(ctx, r, r.api.AddUserKey, &apiv1.AddUserKeyRequest{Tenant: t.Name, Id: args[0], PublicKey: t.UserKeys[i].PublicKey}); err != nil {
+				return err
+			}
+			return r.say(t, "The key %s of %s is in force.", args[0], t.Name)
 		}),
 	}
 	cmd.Flags().StringVar(&tenant, "tenant", "", whoseKey)

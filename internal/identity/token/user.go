@@ -30,7 +30,7 @@ const (
 )
 
 // ErrUnknownSigner doesn't say whether the tenant or the key is unknown, or the signature wrong: that would show which tenants exist.
-var ErrUnknownSigner = errors.New(`the token was not signed by a key that its tenant has added: check its "iss", "kid" and "alg" against "meridian user-key list"`)
+var ErrUnknownSigner = errors.New(`the token was not signed by a key that its tenant has in force: check its "iss", "kid" and "alg" against "meridian user-key list"`)
 
 // A Grant allows some methods and topics, at one address or at all that have a prefix.
 // An address has no wildcard, so no user can widen a token by its choice of a name.

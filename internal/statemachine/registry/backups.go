@@ -89,6 +89,7 @@ func (r *Registry) Restored(restore machine.Restore) {
 	}
 	r.showLosses()
 	r.holdEgress()
+	r.suspendUserKeys()
 	r.state.Replicas, r.state.Rollout = nil, nil
 	r.state.DeedKeyEnds = 0
 	r.state.DirectoryVersion++

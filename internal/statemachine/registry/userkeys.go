@@ -31,6 +31,10 @@ func (r *Registry) addUserKey(c *request.Command, q *request.AddUserKey) (*apiv1
 		return nil, request.Refuse(request.Response_EXISTS, "the tenant has this key already, with the id %q", keys[i].Id)
 	case i >= 0 && keys[i].PublicKey != key.PublicKey:
 		return nil, request.Refuse(request.Response_EXISTS, "the tenant has another key with the id %q: choose another id", key.Id)
+	case i >= 0 && keys[i].Suspended:
+		keys[i].Suspended = false
+		r.setUserKeys(t, keys)
+		r.audit(c, 0, "resume-user-key", "%s of the tenant %s", key.Id, q.Tenant)
 	case i >= 0:
 	case len(keys) >= maxUserKeys:
 		return nil, request.Refuse(request.Response_FULL, "a tenant may have %d keys for its users: remove one first", maxUserKeys)
@@ -60,11 +64,40 @@ func (r *Registry) removeUserKey(c *request.Command, q *apiv1.RemoveUserKeyReque
 	return r.describeTenant(t), nil
 }
 
+// suspendUserKeys is for a restored grid, which can't know which of its keys were removed after the backup.
+func (r *Registry) suspendUserKeys() {
+	for _, t := range r.tenants.Scan {
+		for _, k := range t.View.UserKeys {
+			k.Suspended = true
+		}
+		if len(t.View.UserKeys) > 0 {
+			r.saveTenant(t)
+		}
+	}
+	r.noteUserKeysChange()
+}
+
 // setUserKeys leaves it to its caller to save the tenant.
 func (r *Registry) setUserKeys(t *record.Tenant, keys []*apiv1.UserKey) {
 	t.View.UserKeys = keys
+	r.noteUserKeysChange()
+}
+
+// noteUserKeysChange also keeps the status up to date.
+func (r *Registry) noteUserKeysChange() {
 	// With the index in it, no version stands for two lists, even if the registry has lost the end of its log.
 	r.state.UserKeysVersion = max(r.state.UserKeysVersion+1, r.env.Index)
+	if r.state.Backups == nil {
+		return
+	}
+	r.state.Backups.SuspendedUserKeys = 0
+	for _, t := range r.tenants.Scan {
+		for _, k := range t.View.UserKeys {
+			if k.Suspended {
+				r.state.Backups.SuspendedUserKeys++
+			}
+		}
+	}
 }
 
 func (r *Registry) userKeyBytes() (bytes int) {
@@ -76,7 +109,7 @@ func (r *Registry) userKeyBytes() (bytes int) {
 	return bytes
 }
 
-// userKeys lists all tenants' keys, or returns nil if the asker has this version.
+// userKeys lists all tenants' keys that are in force, or returns nil if the asker has this version.
 func (r *Registry) userKeys(known uint64) *request.UserKeys {
 	if known == r.state.UserKeysVersion {
 		return nil
@@ -84,7 +117,9 @@ func (r *Registry) userKeys(known uint64) *request.UserKeys {
 	list := &request.UserKeys{Version: r.state.UserKeysVersion}
 	for name, t := range r.tenants.Scan {
 		for _, k := range t.View.UserKeys {
-			list.Keys = append(list.Keys, &request.UserKeys_Key{Tenant: name, Id: k.Id, PublicKey: k.PublicKey})
+			if !k.Suspended {
+				list.Keys = append(list.Keys, &request.UserKeys_Key{Tenant: name, Id: k.Id, PublicKey: k.PublicKey})
+			}
 		}
 	}
 	return list

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	apiv1 "meridian/api/v1"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
 
@@ -45,4 +47,29 @@ func TestAKeyThatWasHeldUpIsNotAddedAfterItsRemoval(t *testing.T) {
 	h := newTenancy(t)
 	h.want("acme", `as_of:3 remove_user_key{tenant:"acme" id:"a"}`, "has no key")
 	h.want("acme", "as_of:2 "+addKey("acme", "a", "A"), "has overtaken")
+}
+
+// H4203.
+func TestARestoreSuspendsEachKeyUntilItIsAddedAgain(t *testing.T) {
+	h := newTenancy(t)
+	r := h.exposeLeader()
+	for _, id := range []string{"kept", "removed"} {
+		h.want("acme", addKey("acme", id, id), "")
+	}
+	known := h.userKeys(0).Version
+	want := func(inForce int, suspended uint32) {
+		t.Helper()
+		list := h.userKeys(known)
+		if known = list.GetVersion(); list == nil || len(list.Keys) != inForce || r.state.Backups.SuspendedUserKeys != suspended {
+			t.Errorf("gateways get %v, and the status counts %d", list, r.state.Backups.SuspendedUserKeys)
+		}
+	}
+	for _, each := range []*replica{h.leader, h.twin, h.reloaded} {
+		each.Restored(machine.Restore{Origin: new(apiv1.BackupOrigin)})
+	}
+	want(0, 2)
+	h.want("acme", addKey("acme", "kept", "kept"), "")
+	want(1, 1)
+	h.want("acme", `remove_user_key{tenant:"acme" id:"removed"}`, "")
+	want(1, 0)
 }

@@ -141,3 +141,25 @@ func TestUsersKeysOutliveARolloutAndABackup(t *testing.T) {
 	restored.run("restore %s --port 0", place)
 	check(restored)
 }
+
+// H4203.
+func TestARestoredGridLetsInNoUserUntilItsKeyIsResumed(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	u, acme, stolen := newTenantWithUsers(t, "--groups 1 --replicas 1")
+	kept, place := u.run("%s", acme.line("user-key create kept.pem")), filepath.Join(t.TempDir(), "backups")
+	thief, alice := u.signIn("alice", "users.pem"), u.signIn("alice", "kept.pem")
+	u.run("backup %s", place)
+	u.run("%s", acme.line("user-key remove %s", stolen))
+	u.run("down")
+
+	r := newWarmUser(t)
+	r.run("restore %s --port 0", place)
+	r.shows("status", "suspended 2 keys")
+	r.mentions("user-key list", "suspended")
+	r.fails(alice.line("call acme:notes@alice who"), "not signed by a key")
+	r.fails("user-key resume other --tenant acme", "has no key")
+	r.run("user-key resume %s --tenant acme", kept)
+	r.prints(alice.line("call acme:notes@alice who"), "acme|alice|")
+	r.fails(thief.line("call acme:notes@alice who"), "not signed by a key")
+}
