@@ -12,6 +12,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/process"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/webrules"
 )
 
 type egressResponse = connect.Response[apiv1.ListEgressResponse]
@@ -92,7 +93,7 @@ func canonicalHosts(given []string) (hosts []string, err error) {
 		return nil, invalid("a request may name %d hosts", most)
 	}
 	for _, text := range given {
-		host, err := egress.CanonicalHost(text)
+		host, err := webrules.CanonicalHost(text)
 		if err != nil {
 			return nil, invalid("%w", err)
 		}

@@ -1,59 +1,15 @@
 package egress
 
 import (
+	"cmp"
 	"fmt"
-	"net"
-	"net/netip"
 	"net/url"
 	"slices"
-	"strconv"
-	"strings"
 
 	"meridian/internal/protocol/outside"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/webrules"
 )
-
-const maxNameBytes = 253 // in the DNS
-
-// CanonicalHost returns HOST:PORT as rules and requests are compared: with small letters, and an address in its shortest form.
-func CanonicalHost(hostPort string) (string, error) {
-	bad := fmt.Errorf("%.300q is not HOST:PORT, such as api.example.com:443 or [::1]:8080, with no wildcard", hostPort)
-	host, portText, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return "", bad
-	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil || port == 0 {
-		return "", bad
-	}
-	if address, err := netip.ParseAddr(host); err == nil {
-		if address = address.Unmap(); address.Zone() != "" || !address.IsGlobalUnicast() && !address.IsLoopback() {
-			return "", fmt.Errorf("no request may go to %.64q: it is link-local, multicast or unspecified", host)
-		}
-		return netip.AddrPortFrom(address, uint16(port)).String(), nil
-	}
-	foreign := func(c rune) bool { return !isAlphanumeric(c) && c != '-' && c != '_' }
-	labels := strings.Split(strings.TrimSuffix(host, "."), ".")
-	if len(host) > maxNameBytes || slices.ContainsFunc(labels, func(label string) bool { return label == "" || strings.ContainsFunc(label, foreign) }) {
-		return "", bad
-	}
-	return strings.ToLower(strings.Join(labels, ".")) + ":" + strconv.FormatUint(port, 10), nil
-}
-
-func isAlphanumeric(c rune) bool {
-	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
-}
-
-func isToken(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(c rune) bool { return !isAlphanumeric(c) && !strings.ContainsRune("!#$%&'*+-.^_`|~", c) })
-}
-
-func isHeaderValue(text string) bool {
-	return !strings.ContainsFunc(text, func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f })
-}
-
-// gatewaysOwn are the headers that say where a request goes, or how it is framed.
-var gatewaysOwn = strings.Fields("Host Content-Length Transfer-Encoding Connection Keep-Alive Upgrade TE Trailer Expect Proxy-Authorization Proxy-Connection")
 
 // An Attempt is one sending of a request that has passed all checks.
 type Attempt struct {
@@ -67,50 +23,15 @@ type Attempt struct {
 }
 
 // parse checks all of a request that doesn't depend on rules.
-func parse(offer *outside.Instruction) (a Attempt, err error) {
-	a = Attempt{Request: offer.Head.Decode(), Body: offer.Body, Tenant: offer.Tenant}
-	if a.Method == "" {
-		a.Method = "GET"
-	}
-	if a.Timeout == 0 {
-		a.Timeout = outside.DefaultTimeout
-	}
-	a.Target, err = url.Parse(a.URL)
-	switch {
-	case err != nil || a.Target.Scheme != "http" && a.Target.Scheme != "https" || a.Target.Host == "" || strings.Contains(a.Target.RawQuery, " "):
-		return a, fmt.Errorf("%.300q is not a URL that begins with http:// or https://", a.URL)
-	case a.Target.User != nil:
-		return a, fmt.Errorf("a URL may have no user or password: name a secret for the header Authorization")
-	case !isToken(a.Method) || strings.EqualFold(a.Method, "CONNECT") || strings.EqualFold(a.Method, "TRACE"):
-		return a, fmt.Errorf("a request can't have the method %.32q", a.Method)
-	case a.Timeout > outside.MaxTimeout:
+func parse(offer *outside.Instruction) (Attempt, error) {
+	a := Attempt{Request: offer.Head.Decode(), Body: offer.Body, Tenant: offer.Tenant}
+	if a.Timeout = cmp.Or(a.Timeout, outside.DefaultTimeout); a.Timeout > outside.MaxTimeout {
 		return a, fmt.Errorf("a request's timeout is from 0 to %v", outside.MaxTimeout)
 	}
-	port := a.Target.Port()
-	if port == "" && a.Target.Scheme == "https" {
-		port = "443"
-	} else if port == "" {
-		port = "80"
-	}
-	if a.Host, err = CanonicalHost(net.JoinHostPort(a.Target.Hostname(), port)); err != nil {
-		return a, err
-	}
-	keyed := false
-	for _, h := range a.Headers {
-		if !isToken(h.Name) || slices.ContainsFunc(gatewaysOwn, func(own string) bool { return strings.EqualFold(own, h.Name) }) {
-			return a, fmt.Errorf("a request can't have the header %.64q", h.Name)
-		} else if !isHeaderValue(h.Value) {
-			return a, fmt.Errorf("the header %.64q has a control character", h.Name)
-		}
-		keyed = keyed || strings.EqualFold(h.Name, keyHeader)
-	}
-	if !keyed {
-		a.Headers = append(a.Headers, outside.Header{Name: keyHeader, Value: offer.Key.String()})
-	}
-	return a, nil
+	checked, err := webrules.Check(a.Method, a.URL, a.Headers, offer.Key.String())
+	a.Method, a.Target, a.Host, a.Headers = checked.Method, checked.Target, checked.Host, checked.Headers
+	return a, err
 }
-
-const keyHeader = "Idempotency-Key"
 
 // rules are a tenant's, as of one version of the registry's. They never change.
 type rules struct {
@@ -154,7 +75,7 @@ func (r *rules) judge(a *Attempt) ruling {
 			return ruling{refusal: fmt.Errorf("there is no secret %.128q: see meridian secret set", h.Value)}
 		case !slices.Contains(s.hosts, a.Host):
 			return ruling{refusal: fmt.Errorf("the secret %q is not for %s", h.Value, a.Host)}
-		case a.Target.Scheme != "https" && !IsLoopback(a.Host):
+		case a.Target.Scheme != "https" && !webrules.IsLoopback(a.Host):
 			return ruling{refusal: fmt.Errorf("the secret %q is sent only over https, or to loopback", h.Value)}
 		case s.value == "":
 			later = true
@@ -174,10 +95,4 @@ func (r *rules) fill(a Attempt) *Attempt {
 		}
 	}
 	return &a
-}
-
-// IsLoopback reports whether a canonical host can only be the gateway's own machine.
-func IsLoopback(host string) bool {
-	address, err := netip.ParseAddrPort(host)
-	return err == nil && address.Addr().IsLoopback() || strings.HasPrefix(host, "localhost:")
 }

@@ -12,11 +12,12 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/webrules"
 )
 
-// The bounds of a secret. A short one would be found by chance in responses, and struck out of them.
+// The bounds of a secret.
 const (
-	MinSecretBytes = 8
+	MinSecretBytes = webrules.MinSecretBytes
 	MaxSecretBytes = 4 << 10
 	MaxSecretHosts = 16
 )
@@ -49,7 +50,7 @@ func (s Sealer) Seal(tenant, name, value string, hosts []string) (*request.Seale
 	switch {
 	case grid.CheckAddress(name) != nil:
 		return nil, fmt.Errorf("%.128q is not a secret's name: use up to %d letters, digits and . _ - : only", name, grid.MaxAddressBytes)
-	case len(value) < MinSecretBytes || len(value) > MaxSecretBytes || !isHeaderValue(value) || strings.TrimSpace(value) != value:
+	case len(value) < MinSecretBytes || len(value) > MaxSecretBytes || !webrules.IsHeaderValue(value) || strings.TrimSpace(value) != value:
 		return nil, fmt.Errorf("a secret is one line of %d to %d bytes, with no space at either end", MinSecretBytes, MaxSecretBytes)
 	case len(hosts) == 0 || len(hosts) > MaxSecretHosts:
 		return nil, fmt.Errorf("a secret is for 1 to %d hosts", MaxSecretHosts)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/wire"
+	"meridian/internal/webrules"
 )
 
 // Limits that services, groups and gateways all have to know.
@@ -43,10 +44,7 @@ const (
 )
 
 // A Header has a value, or the name of the secret that is to be its value.
-type Header struct {
-	Name, Value string
-	Secret      bool
-}
+type Header = webrules.Header
 
 // A Request is a decoded Head.
 type Request struct {
@@ -96,7 +94,7 @@ func (h Head) Decode() Request {
 	}
 	r := Request{Method: next(), URL: next(), Timeout: time.Duration(h.word(1)) * time.Millisecond, AtMostOnce: h.AtMostOnce()}
 	for len(rest) > 0 {
-		r.Headers = append(r.Headers, Header{next(), next(), len(r.Headers) >= int(h.word(2))})
+		r.Headers = append(r.Headers, Header{Name: next(), Value: next(), Secret: len(r.Headers) >= int(h.word(2))})
 	}
 	return r
 }

@@ -1,5 +1,9 @@
 // Package web is the egress.Client that speaks HTTP. It connects only through its guard, uses no proxy, follows no redirect, unpacks
 // nothing, and bounds the size of a response and the time for it.
+//
+// An attempt is one request, written once on one connection. So this package uses net/http only to encode and decode. Its Transport
+// would resend by itself, drop a response that comes before the request's end, and log what a server sends unasked.
+// It speaks only HTTP/1.1, so that a request which hangs or floods shares its connection with none.
 package web
 
 import (
@@ -7,29 +11,23 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
-	"net/http/httptrace"
+	"os"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian/internal/gateway/egress"
-	"meridian/internal/protocol/grid"
-	"meridian/internal/protocol/outside"
+	"meridian/internal/webrules"
 )
 
 const (
-	idleTimeout = 30 * time.Second
-	maxIdle     = 256 // connections of one tenant
-	// maxConnections to one host is above a tenant's flights. It bounds the dials that go on after their requests have timed out.
-	maxConnections = 512
 	maxReasonBytes = 1 << 10
+	// writeGrace is how long after its response a request may take to be written, for its connection to be kept.
+	writeGrace = 50 * time.Millisecond
 )
 
 // A Client is safe for concurrent use.
@@ -44,15 +42,6 @@ type Client struct {
 
 	mu    sync.Mutex
 	pools map[string]*pool // by tenant
-}
-
-// A pool has one tenant's connections. Each was checked against these hosts when it was made.
-type pool struct {
-	allowed []string
-	kept    *http.Transport
-	// single makes a connection for each request. If a connection has been used before and breaks, Go's transport sends a request with an
-	// Idempotency-Key again by itself. It never does on a new one, which also can't have been closed for being idle.
-	single *http.Transport
 }
 
 // New returns a Client. With nil it takes the machine's resolver, and its network.
@@ -74,36 +63,23 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.pools {
-		p.kept.CloseIdleConnections()
+		p.close()
 	}
 }
 
-func (c *Client) transport(a *egress.Attempt) *http.Transport {
+// poolFor returns one whose connections were checked against the attempt's hosts.
+func (c *Client) poolFor(a *egress.Attempt) *pool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := c.pools[a.Tenant]
-	if p == nil || !slices.Equal(p.allowed, a.Allowed) {
+	if p == nil || !slices.Equal(p.guard.allowed, a.Allowed) {
 		if p != nil {
-			p.kept.CloseIdleConnections()
+			p.close()
 		}
-		p = &pool{a.Allowed, c.newTransport(a.Allowed), c.newTransport(a.Allowed)}
-		p.single.DisableKeepAlives, c.pools[a.Tenant] = true, p
+		p = &pool{guard: guard{c.resolver, c.dialer, a.Allowed}, tls: c.TLS, idle: map[route][]*connection{}}
+		c.pools[a.Tenant] = p
 	}
-	if a.AtMostOnce {
-		return p.single
-	}
-	return p.kept
-}
-
-// newTransport speaks only HTTP/1.1, so that a request which hangs or floods shares its connection with none.
-func (c *Client) newTransport(allowed []string) *http.Transport {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	return &http.Transport{
-		DialContext: (&guard{c.resolver, c.dialer, allowed}).dial, Protocols: protocols, DisableCompression: true,
-		TLSClientConfig: c.TLS.Clone(), TLSHandshakeTimeout: connectTimeout, MaxResponseHeaderBytes: outside.MaxHeadBytes,
-		MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdle, MaxConnsPerHost: maxConnections, IdleConnTimeout: idleTimeout,
-	}
+	return p
 }
 
 // Send implements egress.Client.
@@ -111,75 +87,76 @@ func (c *Client) Send(a *egress.Attempt, done func(egress.Result)) {
 	go func() { done(c.exchange(a)) }()
 }
 
-var errTooLarge = refusal{fmt.Errorf("the response is too large: the limits are %d bytes for its body, and %d for its headers", grid.MaxBodyBytes, outside.MaxHeadBytes)}
-
-func (c *Client) exchange(a *egress.Attempt) (result egress.Result) {
+func (c *Client) exchange(a *egress.Attempt) egress.Result {
 	ctx, cancel := context.WithTimeout(c.ctx, a.Timeout)
 	defer cancel()
-	var connected atomic.Bool // nothing is written before
-	var heard atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }, GotFirstResponseByte: func() { heard.Store(true) }}
-	secrets := secretsOf(a)
-	response, err := c.transport(a).RoundTrip(newRequest(a).WithContext(httptrace.WithClientTrace(ctx, trace)))
-	if err == nil {
-		defer response.Body.Close()
-		result.Head, result.Body, err = read(response, secrets)
-	} else if strings.Contains(err.Error(), "response headers exceeded") { // that error has no type
-		result.Head, err = outside.NewResponseHead(0), errTooLarge
-	}
-	if result.Sent = connected.Load(); err != nil {
+	secrets := webrules.SecretsOf(a.Headers)
+	result, err := c.poolFor(a).send(ctx, a, secrets)
+	if err != nil {
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 		_, refused := errors.AsType[refusal](err)
-		malformed := response == nil && heard.Load() && !isOfTheConnection(err)
-		reason := secrets.strike(describe(err))
-		result.Failure, result.Lasting = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?"), refused || untrusted || notTLS || malformed
+		reason := secrets.Strike(describe(err))
+		result.Failure, result.Lasting = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "?"), refused || untrusted || notTLS
 	}
 	return result
+}
+
+// send makes one attempt. One that is AtMostOnce gets a new connection, which can't have been closed for being idle.
+func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Secrets) (result egress.Result, err error) {
+	to := route{a.Target.Scheme, a.Host, strings.Join(secrets, "\n")}
+	var c *connection
+	if !a.AtMostOnce {
+		c = p.take(to)
+	}
+	wasIdle := c != nil
+	if !wasIdle {
+		if c, err = p.dial(ctx, to, a.Target.Hostname()); err != nil {
+			return result, err
+		}
+	}
+	disarm := context.AfterFunc(ctx, func() { c.socket.SetDeadline(time.Unix(1, 0)) })
+	// A server may answer before it has read all, and hang up. So a write that fails ends nothing: the reader finds out.
+	request, written := newRequest(a), make(chan error, 1)
+	go func() { written <- request.Write(c) }()
+	var reusable bool
+	result.Head, result.Body, reusable, err = c.readResponse(request, secrets)
+	if disarm() && reusable && !a.AtMostOnce && endsWell(written) {
+		p.put(to, c)
+	} else {
+		go c.Close() // TLS's farewell may have to wait
+	}
+	if wasIdle && err != nil && result.Head == nil { // the others have been idle for longer, and each would cost an attempt
+		p.dropIdle(to)
+	}
+	result.Sent = true
+	return result, err
+}
+
+func endsWell(written <-chan error) bool {
+	select {
+	case err := <-written:
+		return err == nil
+	case <-time.After(writeGrace):
+		return false
+	}
+}
+
+func newRequest(a *egress.Attempt) *http.Request {
+	r := &http.Request{Method: a.Method, URL: a.Target, Header: make(http.Header, len(a.Headers)), ContentLength: int64(len(a.Body)), Close: a.AtMostOnce}
+	for _, h := range a.Headers {
+		r.Header.Add(h.Name, h.Value)
+	}
+	if len(a.Body) > 0 {
+		r.Body = io.NopCloser(bytes.NewReader(a.Body))
+	}
+	return r
 }
 
 // isOfTheConnection tells a failure to hear the server from one to understand it.
 func isOfTheConnection(err error) bool {
 	_, ofNetwork := errors.AsType[net.Error](err)
-	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled)
-}
-
-func newRequest(a *egress.Attempt) *http.Request {
-	r := &http.Request{Method: a.Method, URL: a.Target, Header: make(http.Header, len(a.Headers)+1), ContentLength: int64(len(a.Body))}
-	for _, h := range a.Headers {
-		r.Header.Add(h.Name, h.Value)
-	}
-	if r.Header["User-Agent"] == nil {
-		r.Header["User-Agent"] = []string{"Meridian"}
-	}
-	if len(a.Body) > 0 {
-		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(a.Body)), nil }
-		r.Body, _ = r.GetBody()
-	}
-	return r
-}
-
-func read(r *http.Response, secrets secrets) (head outside.ResponseHead, body []byte, err error) {
-	head = outside.NewResponseHead(r.StatusCode)
-	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
-		head = head.With(strings.ToLower(name), secrets.strike(strings.Join(r.Header[name], ", ")))
-	}
-	switch {
-	case len(head) > outside.MaxHeadBytes:
-		return outside.NewResponseHead(r.StatusCode), nil, errTooLarge
-	case r.Body == http.NoBody || r.StatusCode == http.StatusSwitchingProtocols: // no deadline would end a read of that
-		return head, nil, nil
-	case r.ContentLength > grid.MaxBodyBytes:
-		return head, nil, errTooLarge
-	}
-	if body, err = io.ReadAll(io.LimitReader(r.Body, grid.MaxBodyBytes+1)); err != nil {
-		return head, nil, fmt.Errorf("the response has broken off: %s", describe(err))
-	} else if len(body) > grid.MaxBodyBytes {
-		return head, nil, errTooLarge
-	} else if len(secrets) > 0 {
-		body = []byte(secrets.strike(string(body)))
-	}
-	return head, body, nil
+	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // describe leaves out the addresses of a connection's ends.
@@ -188,34 +165,10 @@ func describe(err error) string {
 		err = failure.Err
 	}
 	switch {
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
 		return "the server has not answered in time"
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return "the server has closed the connection"
 	}
 	return err.Error()
-}
-
-// secrets are the values that must not come back to a service. Servers quote a key that they refuse, and some echo all headers.
-type secrets []string
-
-func secretsOf(a *egress.Attempt) (all secrets) {
-	for _, h := range a.Headers {
-		if !h.Secret {
-			continue
-		}
-		all = append(all, h.Value)
-		if _, credentials, _ := strings.Cut(h.Value, " "); len(credentials) >= egress.MinSecretBytes { // after a word such as Bearer
-			all = append(all, credentials)
-		}
-	}
-	return all
-}
-
-// strike makes no text longer, since no secret is shorter than its mark.
-func (all secrets) strike(text string) string {
-	for _, secret := range all {
-		text = strings.ReplaceAll(text, secret, "[secret]")
-	}
-	return text
 }

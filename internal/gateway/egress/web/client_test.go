@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -24,18 +23,19 @@ import (
 	"meridian/internal/gateway/egress"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outside"
+	"meridian/internal/webrules"
 )
 
 func attempt(t *testing.T, target string, allowed ...string) *egress.Attempt {
-	u, err := url.Parse(target)
+	checked, err := webrules.Check("POST", target, nil, "k")
 	if err != nil {
 		t.Fatal(err)
 	}
 	if allowed == nil {
-		allowed = []string{u.Host}
+		allowed = []string{checked.Host}
 	}
-	r := outside.Request{Method: "POST", Timeout: time.Minute, Headers: []outside.Header{{Name: "Idempotency-Key", Value: "k"}}}
-	return &egress.Attempt{Request: r, Target: u, Allowed: allowed}
+	r := outside.Request{Method: checked.Method, Timeout: time.Minute, Headers: checked.Headers}
+	return &egress.Attempt{Request: r, Target: checked.Target, Host: checked.Host, Allowed: allowed}
 }
 
 // A paper network resolves names from a list, notes what is dialled, and sends no packet.
@@ -111,10 +111,10 @@ func serve(t *testing.T, handler http.HandlerFunc) (*Client, string) {
 	return client, server.URL
 }
 
-// The ordinary request shows that the trap is set: Go's transport sends it again by itself.
-func TestARequestThatIsAtMostOnceIsNotSentAgainWhenItsConnectionBreaks(t *testing.T) {
+// H4206.
+func TestAnAttemptIsSentOnceThoughItsConnectionBreaks(t *testing.T) {
 	for _, body := range []string{"", "body"} {
-		for once, want := range map[bool]int64{true: 1, false: 2} {
+		for _, once := range []bool{true, false} {
 			var seen atomic.Int64
 			client, base := serve(t, func(_ http.ResponseWriter, r *http.Request) {
 				if io.Copy(io.Discard, r.Body); r.URL.Path == "/break" {
@@ -129,7 +129,7 @@ func TestARequestThatIsAtMostOnceIsNotSentAgainWhenItsConnectionBreaks(t *testin
 					t.Errorf("%s: %+v", path, r)
 				}
 			}
-			if seen.Load() != want {
+			if seen.Load() != 1 {
 				t.Errorf("with AtMostOnce %t and the body %q, the server has seen the request %d times", once, body, seen.Load())
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"meridian/internal/gateway/egress"
+	"meridian/internal/webrules"
 )
 
 // A Resolver finds a name's addresses, as net.Resolver does.
@@ -36,13 +36,13 @@ type guard struct {
 	allowed  []string
 }
 
-// A refusal is a failure to connect that another attempt would meet too. Its words name no address that the tenant doesn't know.
+// A refusal is a failure that another attempt would meet too. Its words name no address that the tenant doesn't know.
 type refusal struct{ error }
 
-func (g *guard) dial(ctx context.Context, _, hostPort string) (net.Conn, error) {
-	host, err := egress.CanonicalHost(hostPort)
-	if err != nil || !slices.Contains(g.allowed, host) {
-		return nil, refusal{fmt.Errorf("requests to %.300q are not allowed", hostPort)}
+// dial takes a canonical host.
+func (g *guard) dial(ctx context.Context, host string) (net.Conn, error) {
+	if !slices.Contains(g.allowed, host) {
+		return nil, refusal{fmt.Errorf("requests to %.300q are not allowed", host)}
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -85,7 +85,7 @@ func (g *guard) find(ctx context.Context, host string) (addresses []netip.AddrPo
 }
 
 func (g *guard) mayReach(host string, address netip.AddrPort) bool {
-	if egress.IsLoopback(host) { // secrets go there in the clear
+	if webrules.IsLoopback(host) { // secrets go there in the clear
 		return address.Addr().IsLoopback()
 	}
 	return isPublic(address.Addr()) || slices.Contains(g.allowed, address.String())

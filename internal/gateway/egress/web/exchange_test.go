@@ -1,0 +1,161 @@
+package web
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meridian/internal/gateway/egress"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outside"
+)
+
+// serveRaw gives a function the connection of each request whose head has come, and closes it afterwards with no farewell.
+func serveRaw(t *testing.T, secure bool, handle func(net.Conn, *bufio.Reader)) (*Client, string) {
+	server, client := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, rw, _ := w.(http.Hijacker).Hijack()
+		if handle(conn, rw.Reader); secure {
+			conn = conn.(*tls.Conn).NetConn()
+		}
+		conn.Close()
+	})), New(nil, nil)
+	if secure {
+		server.StartTLS()
+		client.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+	} else {
+		server.Start()
+	}
+	t.Cleanup(server.Close)
+	t.Cleanup(client.Close)
+	return client, server.URL
+}
+
+func withSecret(a *egress.Attempt) *egress.Attempt {
+	a.Headers = append(a.Headers, outside.Header{Name: "Authorization", Value: "Bearer open-sesame", Secret: true})
+	return a
+}
+
+// L4017.
+func TestOnlyABodyThatIsKnownToBeWholeIsGiven(t *testing.T) {
+	for _, c := range []struct {
+		secure, farewell bool
+		rest             string
+		whole            bool
+	}{
+		{rest: "\r\nrows"},
+		{secure: true, rest: "\r\nrows"},
+		{secure: true, farewell: true, rest: "\r\nrows", whole: true},
+		{secure: true, rest: "Content-Length: 4\r\n\r\nrows", whole: true},
+		{secure: true, farewell: true, rest: "Content-Length: 5\r\n\r\nrows"},
+		{rest: "Transfer-Encoding: chunked\r\n\r\n4\r\nrows\r\n0\r\n\r\n", whole: true},
+		{rest: "Transfer-Encoding: chunked\r\n\r\n4\r\nrows\r\n"},
+	} {
+		client, base := serveRaw(t, c.secure, func(conn net.Conn, _ *bufio.Reader) {
+			if io.WriteString(conn, "HTTP/1.1 200 OK\r\n"+c.rest); c.farewell {
+				conn.Close()
+			}
+		})
+		if r := client.exchange(attempt(t, base)); len(r.Head) == 0 || (r.Failure == "") != c.whole || (string(r.Body) == "rows") != c.whole {
+			t.Errorf("%+v: got %q, and the failure %q", c, r.Body, r.Failure)
+		}
+	}
+}
+
+// P4305.
+func TestAnAnswerThatComesBeforeTheRequestsEndIsRead(t *testing.T) {
+	client, base := serveRaw(t, true, func(conn net.Conn, _ *bufio.Reader) {
+		io.WriteString(conn, "HTTP/1.1 413 Too Large\r\nContent-Length: 7\r\nConnection: close\r\n\r\ntoo big")
+	})
+	for range 40 {
+		a := attempt(t, base)
+		a.Body = make([]byte, grid.MaxBodyBytes)
+		if r := client.exchange(a); string(r.Body) != "too big" {
+			t.Fatalf("got %+v", r)
+		}
+	}
+}
+
+// H4205.
+func TestWhatAServerSendsUnaskedGoesNowhere(t *testing.T) {
+	var logged bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	for _, late := range []bool{false, true} {
+		answered, closed := make(chan struct{}), make(chan struct{})
+		client, base := serveRaw(t, false, func(conn net.Conn, in *bufio.Reader) {
+			head, body := "HTTP/1.1 401 No\r\nContent-Length: 11\r\n\r\n", "open-sesame"
+			if late {
+				io.WriteString(conn, head)
+				head = ""
+				<-answered
+			}
+			io.WriteString(conn, head+body)
+			io.Copy(io.Discard, in)
+			close(closed)
+		})
+		a := withSecret(attempt(t, base))
+		a.Method = "HEAD"
+		if r := client.exchange(a); r.Failure != "" || len(r.Body) > 0 {
+			t.Errorf("got %+v", r)
+		}
+		close(answered)
+		<-closed
+	}
+	if log.SetOutput(io.Discard); logged.Len() > 0 {
+		t.Errorf("the log has %s", &logged)
+	}
+}
+
+func TestARequestWithoutASecretGetsNoConnectionThatHasCarriedOne(t *testing.T) {
+	client, base := serve(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.RemoteAddr) })
+	first, plain := client.exchange(withSecret(attempt(t, base))), client.exchange(attempt(t, base))
+	if bytes.Equal(first.Body, plain.Body) {
+		t.Errorf("both came from %s", first.Body)
+	}
+}
+
+func TestConnectionsAreKeptUntilOneOfThemFails(t *testing.T) {
+	const kept = 8
+	var arrived sync.WaitGroup
+	var seen sync.Map
+	var stale atomic.Int64
+	arrived.Add(kept)
+	client, base := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if _, old := seen.LoadOrStore(r.RemoteAddr, true); old {
+			stale.Add(1)
+			panic(http.ErrAbortHandler) // as if it had been restarted unnoticed
+		} else if r.URL.Path == "/together" {
+			arrived.Done()
+			arrived.Wait()
+		}
+	})
+	var senders sync.WaitGroup
+	for range kept {
+		senders.Go(func() { client.exchange(attempt(t, base+"/together")) })
+	}
+	senders.Wait()
+	if first, second := client.exchange(attempt(t, base)), client.exchange(attempt(t, base)); first.Failure == "" || first.Lasting || second.Failure != "" || stale.Load() != 1 {
+		t.Errorf("%d attempts have met old connections: %+v, %+v", stale.Load(), first, second)
+	}
+}
+
+// H4204.
+func TestAPackedResponseToARequestWithASecretIsWithheld(t *testing.T) {
+	client, base := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		fmt.Fprint(w, "packed")
+	})
+	if r := client.exchange(withSecret(attempt(t, base))); len(r.Head) == 0 || len(r.Body) > 0 || !strings.Contains(r.Failure, "Content-Encoding") {
+		t.Errorf("got %+v", r)
+	}
+}
