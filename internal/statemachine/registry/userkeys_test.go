@@ -52,16 +52,16 @@ func TestAKeyThatWasHeldUpIsNotAddedAfterItsRemoval(t *testing.T) {
 // H4203.
 func TestARestoreSuspendsEachKeyUntilItIsAddedAgain(t *testing.T) {
 	h := newTenancy(t)
-	r := h.exposeLeader()
 	for _, id := range []string{"kept", "removed"} {
 		h.want("acme", addKey("acme", id, id), "")
 	}
 	known := h.userKeys(0).Version
 	want := func(inForce int, suspended uint32) {
 		t.Helper()
-		list := h.userKeys(known)
-		if known = list.GetVersion(); list == nil || len(list.Keys) != inForce || r.state.Backups.SuspendedUserKeys != suspended {
-			t.Errorf("gateways get %v, and the status counts %d", list, r.state.Backups.SuspendedUserKeys)
+		list, survey := h.userKeys(known), new(request.Survey)
+		must(0, h.query(&request.Query{Kind: &request.Query_Survey{Survey: new(request.SurveyQuery)}}, survey))(t)
+		if known = list.GetVersion(); list == nil || len(list.Keys) != inForce || survey.Backups.GetSuspendedUserKeys() != suspended {
+			t.Errorf("gateways get %v, and the status counts %d", list, survey.Backups.GetSuspendedUserKeys())
 		}
 	}
 	for _, each := range []*replica{h.leader, h.twin, h.reloaded} {
