@@ -14,6 +14,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/egress"
+	"meridian/internal/protocol/textfile"
 )
 
 const egressHeld = `this restored grid sends no request to the outside until you run "meridian egress resume".`
@@ -180,10 +181,17 @@ func readSecret(cmd *cobra.Command) (string, error) {
 		value, err := term.ReadPassword(int(cmd.InOrStdin().(*os.File).Fd()))
 		return strings.TrimSpace(string(value)), err
 	}
-	value, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 2*egress.MaxSecretBytes))
-	if err == nil && len(value) == 0 {
-		err = misuse(cmd, errors.New("standard input is empty: give the secret's value there"))
+	const most = 4 * egress.MaxSecretBytes // it may be in UTF-16
+	saved, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), most+1))
+	switch {
+	case err != nil:
+		return "", err
+	case len(saved) == 0:
+		return "", misuse(cmd, errors.New("standard input is empty: give the secret's value there"))
+	case len(saved) > most:
+		return "", fmt.Errorf("standard input is too long: a secret has at most %d bytes", egress.MaxSecretBytes)
 	}
+	value, err := textfile.Decode(saved)
 	return strings.TrimSpace(string(value)), err
 }
 

@@ -25,6 +25,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/node/rollout"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/textfile"
 	"meridian/internal/replica/formats"
 )
 
@@ -227,7 +228,7 @@ func plannedConfig(cmd *cobra.Command, plan *provision.Plan) (config client.Conf
 		config.Gateways = strings.Split(endpoints, ",")
 	}
 	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
-		other, err := os.ReadFile(path)
+		other, err := textfile.Read(path)
 		if err != nil {
 			return config, fmt.Errorf("--ca: %w", err)
 		}

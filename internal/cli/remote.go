@@ -24,6 +24,7 @@ import (
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/textfile"
 )
 
 const resendPause = 250 * time.Millisecond
@@ -78,7 +79,7 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 		return nil, advise(errors.New("--endpoint needs a token"), "Give --token, or set MERIDIAN_TOKEN.")
 	}
 	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
-		if r.config.CA, err = os.ReadFile(path); err != nil {
+		if r.config.CA, err = textfile.Read(path); err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
 	}

@@ -5,9 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-
 	"meridian/internal/identity/token"
 )
 
@@ -17,7 +14,7 @@ func TestAKeyIsReadAsWindowsSavesIt(t *testing.T) {
 	signer, _ := token.ParseUserSigner(private)
 	path := filepath.Join(t.TempDir(), "key.pem")
 	for _, text := range []string{string(private), signer.PEM()} {
-		for _, form := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		for _, form := range windowsForms {
 			saved, _ := form.NewEncoder().Bytes([]byte(text))
 			if err := os.WriteFile(path, saved, 0o600); err != nil {
 				t.Fatal(err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"meridian/internal/protocol/textfile"
 )
 
 const certificatePoll = 2 * time.Second
@@ -34,7 +37,12 @@ func followCertificate(ctx context.Context, path, keyPath string, log *slog.Logg
 }
 
 func (c *certificate) load() (renewed bool, err error) {
-	pair, err := tls.LoadX509KeyPair(c.path, c.keyPath)
+	chain, chainErr := textfile.Read(c.path) // package pem would skip the first certificate after a byte order mark
+	key, keyErr := textfile.Read(c.keyPath)
+	if err := cmp.Or(chainErr, keyErr); err != nil {
+		return false, err
+	}
+	pair, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return false, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/textfile"
 	"meridian/internal/sandbox"
 )
 
@@ -135,7 +135,7 @@ func (n *node) gatewayConfig(ctx context.Context) (gateway.Config, error) {
 		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
 		Metrics: []prometheus.Collector{transportMetrics{n.transport}, n.clockMetric()},
 	}
-	key, err := os.ReadFile(n.credential(topology.TokenKeyFile))
+	key, err := textfile.Read(n.credential(topology.TokenKeyFile))
 	if err != nil {
 		return config, err
 	}

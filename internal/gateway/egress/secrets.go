@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -52,6 +53,8 @@ func (s Sealer) Seal(tenant, name, value string, hosts []string) (*request.Seale
 		return nil, fmt.Errorf("%.128q is not a secret's name: use up to %d letters, digits and . _ - : only", name, grid.MaxAddressBytes)
 	case len(value) < MinSecretBytes || len(value) > MaxSecretBytes || !webrules.IsHeaderValue(value) || strings.TrimSpace(value) != value:
 		return nil, fmt.Errorf("a secret is one line of %d to %d bytes, with no space at either end", MinSecretBytes, MaxSecretBytes)
+	case strings.ContainsRune(value, '\uFEFF'):
+		return nil, errors.New("the secret holds a byte order mark (U+FEFF), which an editor may have put there: remove it")
 	case len(hosts) == 0 || len(hosts) > MaxSecretHosts:
 		return nil, fmt.Errorf("a secret is for 1 to %d hosts", MaxSecretHosts)
 	}

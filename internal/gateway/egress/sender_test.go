@@ -241,6 +241,9 @@ func TestASecretOpensOnlyAsItWasSealedAndNeedsTLS(t *testing.T) {
 	if err != nil || sealer.Open("acme", sealed) != "open sesame" || strings.Contains(sealed.String(), "sesame") {
 		t.Fatal(sealed, err)
 	}
+	if _, err := sealer.Seal("acme", "name", "\uFEFFopen sesame", sealed.Hosts); err == nil { // L4019
+		t.Error("a byte order mark is sealed")
+	}
 	rules := newRules(&request.EgressPolicy{Rules: &request.EgressRules{Tenant: "acme", Hosts: sealed.Hosts, Secrets: []*request.SealedSecret{sealed}}}, sealer)
 	for url, sent := range map[string]bool{"https://fine": true, "http://fine:443": false} {
 		a, _ := parse(&outside.Instruction{Head: (&outside.Request{URL: url, Headers: []outside.Header{{Name: "A", Value: "name", Secret: true}}}).Encode()})

@@ -32,6 +32,7 @@ import (
 	"meridian/internal/identity/token"
 	"meridian/internal/identity/topology"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/textfile"
 )
 
 const (
@@ -226,7 +227,7 @@ func Open(dir string) (*Plan, error) {
 	p := &Plan{dir: dir}
 	planErr := topology.ReadJSON(filepath.Join(dir, planFile), p)
 	authority, authorityErr := os.ReadFile(filepath.Join(dir, authorityFile))
-	key, keyErr := os.ReadFile(filepath.Join(dir, tokenKeyFile))
+	key, keyErr := textfile.Read(filepath.Join(dir, tokenKeyFile))
 	if err := errors.Join(planErr, authorityErr, keyErr); err != nil {
 		return nil, err
 	}
@@ -342,7 +343,7 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 
 func (p *Plan) checkTokenKey() error {
 	for _, m := range p.Grid.Group(grid.Gateways) {
-		text, _ := os.ReadFile(p.Folder(m.ID()).Path(topology.TokenKeyFile))
+		text, _ := textfile.Read(p.Folder(m.ID()).Path(topology.TokenKeyFile))
 		if key, err := token.ParseKey(text); err == nil && !bytes.Equal(key.Encode(), p.key.Encode()) {
 			return ErrNotOurs // a new gateway would bring ended tokens back
 		}
