@@ -33,18 +33,11 @@ type listeners struct {
 	places    int
 	count     int
 	byAccount map[*account]*list.List // of *listener, oldest first
-	bySubject map[listeningSubject]int
-}
-
-// A listeningSubject counts for all of its tokens, so that renewing one buys nothing.
-type listeningSubject struct {
-	account *account
-	subject string
 }
 
 func newListeners() *listeners {
 	files := connlimit.Files(connlimit.ClientsShare)
-	return &listeners{places: min(maxListeners, files-files/8), byAccount: map[*account]*list.List{}, bySubject: map[listeningSubject]int{}}
+	return &listeners{places: min(maxListeners, files-files/8), byAccount: map[*account]*list.List{}}
 }
 
 // A listener is one subscription's response. A write has no deadline, which would cost more than the write: sweep ends it instead.
@@ -75,7 +68,7 @@ func (ls *listeners) add(ctx context.Context, w http.ResponseWriter, b *bearer) 
 	if own == nil {
 		own = list.New()
 	}
-	if ls.bySubject[listeningSubject{b.account, b.Subject}] >= b.InFlight {
+	if b.listening().Load() >= int64(b.InFlight) {
 		return nil, &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may have %d subscriptions", b.InFlight))}
 	}
 	if ls.count >= ls.places {
@@ -93,8 +86,7 @@ func (ls *listeners) add(ctx context.Context, w http.ResponseWriter, b *bearer) 
 	l := &listener{bearer: b, w: w, control: http.NewResponseController(w), beat: make(chan struct{}, 1)}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.place, ls.byAccount[b.account], ls.count = own.PushBack(l), own, ls.count+1
-	ls.bySubject[listeningSubject{b.account, b.Subject}]++
-	b.listeners.Add(1)
+	b.listening().Add(1)
 	return l, nil
 }
 
@@ -104,11 +96,15 @@ func (ls *listeners) remove(l *listener) {
 	defer ls.mu.Unlock()
 	ls.unlist(l)
 	l.end(nil)
-	l.bearer.listeners.Add(-1)
-	who := listeningSubject{l.bearer.account, l.bearer.Subject}
-	if ls.bySubject[who]--; ls.bySubject[who] == 0 {
-		delete(ls.bySubject, who)
+	l.bearer.listening().Add(-1)
+}
+
+// listening counts a token's subscriptions. Like calls in flight, a user's count for all of its tokens, so that renewing one buys nothing.
+func (b *bearer) listening() *atomic.Int64 {
+	if b.user != nil {
+		return &b.user.listeners
 	}
+	return &b.listeners
 }
 
 func (ls *listeners) unlist(l *listener) {

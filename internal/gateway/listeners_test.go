@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"meridian/internal/identity/token"
 	"meridian/internal/protocol/events"
@@ -64,4 +66,22 @@ func TestOnlyListenersThatDontReadAreCut(t *testing.T) {
 	if ls.sweep(context.Canceled, nil); ls.len() != 0 {
 		t.Error("some have outlasted the gateway")
 	}
+}
+
+// P4325.
+func TestListenersCountForEachTokenOrUser(t *testing.T) {
+	g := newTestGrid(t)
+	shop := g.addUserKey("shop")
+	gateway := g.openForUsers(0, Config{})
+	users := func(life time.Duration) string {
+		return shop.sign(token.User{Subject: "kiosk", InFlight: 2, Expires: time.Now().Add(life)})
+	}
+	grids := func() string {
+		return g.token(token.Claims{Tenant: "shop", Subject: "kiosk", Role: token.Call, InFlight: 2})
+	}
+	ls := newListeners()
+	places := func(secret string) int { return len(fill(t, ls, gateway.bearer(secret))) }
+	want(t, fmt.Sprint(places(users(time.Hour)), places(grids()), places(grids())), "2 2 2")
+	gateway.bearers.users.sweep(time.Now().Add(2 * time.Hour))
+	want(t, fmt.Sprint(places(users(3*time.Hour))), "0")
 }

@@ -41,6 +41,7 @@ const (
 type user struct {
 	rate, upkeep *rate.Limiter
 	calls        atomic.Int64
+	listeners    atomic.Int64
 	held         holdings  // its part of its tenant's account
 	tokens       []*bearer // that are cached, oldest first; under the cache's lock
 }
@@ -51,7 +52,7 @@ type userName struct {
 }
 
 func (u *user) idle() bool {
-	return u.held.open.Load() == 0 && u.calls.Load() == 0 && u.held.unsent.Load() == 0 && u.held.busy.Load() == 0
+	return u.held.open.Load() == 0 && u.calls.Load() == 0 && u.listeners.Load() == 0 && u.held.unsent.Load() == 0 && u.held.busy.Load() == 0
 }
 
 // userMayHold reports whether a user may have an amount of something, of which its tenant has used so much of its share.
