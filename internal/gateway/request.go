@@ -18,6 +18,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/gateway/admin"
+	"meridian/internal/protocol/outcome"
 )
 
 // What a request to the API can make a gateway hold.
@@ -111,6 +112,9 @@ func (a *apiRequest) received(message any) error {
 	switch message.(type) {
 	case *apiv1.CallRequest, *apiv1.QueryRequest: // it has the checks and the room of any call
 		a.charge(0, 0)
+		if why := a.bearer.ended(); why != nil { // while the message came
+			return apiError((&denial{outcome.Unauthenticated, why.Error()}).ending())
+		}
 		return nil
 	}
 	values, err := admin.Vet(message.(proto.Message))
@@ -133,8 +137,8 @@ type accounting struct{}
 
 func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, r connect.AnyRequest) (_ connect.AnyResponse, err error) {
-		defer func() { err = interrupted(err) }()
 		a := apiRequestOf(ctx)
+		defer func() { err = a.interrupted(err) }()
 		if err := a.received(r.Any()); err != nil {
 			return nil, err
 		}
@@ -156,8 +160,8 @@ func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) (err error) {
-		defer func() { err = interrupted(err) }()
 		a := apiRequestOf(ctx)
+		defer func() { err = a.interrupted(err) }()
 		ctx, done, err := a.gateway.admin.Admit(ctx, conn.Spec().Procedure)
 		if err != nil {
 			return err
@@ -167,10 +171,15 @@ func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 	}
 }
 
-// interrupted keeps CANCELED for clients. One that can still hear it has canceled nothing: this gateway has, as it hands over or stops.
-func interrupted(err error) error {
+// interrupted keeps CANCELED for clients. One that can still hear it has canceled nothing: this gateway has, as it hands over
+// or stops, or as the token ends. A change may have been made all the same.
+func (a *apiRequest) interrupted(err error) error {
 	if code := connect.CodeOf(err); code == connect.CodeCanceled || code == connect.CodeUnknown && errors.Is(err, context.Canceled) {
-		return connect.NewError(connect.CodeUnavailable, errors.New("the gateway has stopped serving this request"))
+		why := errors.New("the gateway has stopped serving this request")
+		if ended := a.bearer.ended(); ended != nil {
+			why = fmt.Errorf("%w, since %w", why, ended)
+		}
+		return connect.NewError(connect.CodeUnavailable, why)
 	}
 	return err
 }

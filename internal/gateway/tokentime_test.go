@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/client"
 	"meridian/internal/identity/token"
 )
 
@@ -45,4 +46,19 @@ func TestAGatewayThatHasNotHeardTheTimeServesOnlyOperators(t *testing.T) {
 	want(t, ready.Status, "503 Service Unavailable")
 	g.change(func() { g.timeless = false })
 	eventually(t, "it serves all", func() bool { return gateway.post("s/add", caller, "") == "2" })
+}
+
+// P4324.
+func TestAnAPICallOutlastsItsToken(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	g.change(func() { g.mute = true })
+	ended := make(chan string)
+	go func() {
+		ended <- callOverAPI(g.client(client.Config{Gateways: []string{gateway.url}, Token: secret}), "s", "add")
+	}()
+	eventually(t, "the call is in", func() bool { return gateway.bearer(secret).calls.Load() > 0 })
+	gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
+	g.change(func() { g.mute = false })
+	want(t, <-ended, "1")
 }
