@@ -66,6 +66,11 @@ func TestATypeScriptSubscriptionRenewsItsTokenThroughAnOutage(t *testing.T) {
 	}
 }
 
+// P4323.
+func TestATypeScriptCallRenewsATokenThatHasExpiredInAnOutage(t *testing.T) {
+	runModel(t, compileTypeScript(t), "tokenInAPause", "node")
+}
+
 // L4009.
 func TestATypeScriptCallIsNotResentUnderAnotherIdentity(t *testing.T) {
 	runModel(t, compileTypeScript(t), "otherOwner", "node")

@@ -167,6 +167,20 @@ await {
     }
   },
 
+  // P4323: tokens last for 2 s, and the gateway is paused for longer. Its attempt is answered late, or not at all.
+  async tokenInAPause() {
+    for (const pause of [2500, 4000]) {
+      const service = new Service(), client = new Client({ gateways: ["http://one"], token: () => `${now + 2000}` }), end = now + pause;
+      seesQuestions = true;
+      globalThis.fetch = async (_, request) => {
+        if (now < end) await sleep(end - now, request.signal);
+        if (+request.headers.Authorization.split(" ")[1] <= now) return respond(refusal("unauthenticated"));
+        return isQuestion(request) ? eraAnswer() : respond(service.serve(request));
+      };
+      want(await finish(client.text("s", "m", "1")), "1");
+    }
+  },
+
   // A call whose question gets no era has not been sent. An old gateway knows no questions, and is sent the call.
   async questions() {
     seesQuestions = oldGateway = true;

@@ -59,7 +59,7 @@ interface Wait {
 }
 
 /** A Token is one answer of Options.token. */
-type Token = Promise<string> & { owner?: string };
+type Token = Promise<string> & { owner?: string; age?: () => number };
 
 /** A Flow is this client's calls to one service. */
 class Flow {
@@ -85,6 +85,7 @@ const idleMs = 4 * 60_000; // a service remembers a session for 10 minutes
 const eraMs = 2 * 60_000; // an era lasts for 10 minutes, of which a gateway may have used some, and a call may need 5
 const doubtMs = 60 * 60_000; // by then a stray attempt is far too old to run
 const strayMs = 6 * 60_000; // an attempt may run for 5 minutes after its stamp, which may be 1 ahead
+const freshMs = 500; // a token that is refused later than this after it came may have expired meanwhile
 const oldStampMs = 150_000; // a stamp lasts for twice this
 const neverReached = 2 ** 52; // by a session's numbers
 const leaseCalls = 2 ** 32; // the numbers of one lease
@@ -402,13 +403,16 @@ export class Client {
   /** Returns the present token. All calls share it, so they cause one renewal between them. */
   private tokenFor({ tokens }: Wait): Token {
     const { token } = this.options;
-    if (!this.token) tokens.add((this.token = (async () => checkToken(typeof token === "function" ? await token() : token))()));
-    return this.token;
+    if (this.token) return this.token;
+    const fresh: Token = (async () => checkToken(typeof token === "function" ? await token() : token))();
+    fresh.then(() => (fresh.age = stopwatch()), () => {});
+    tokens.add(fresh);
+    return (this.token = fresh);
   }
 
   /** Gives up a token that has been refused, unless it is fresh. It reports whether there may be a better one. */
   private renews(token: Token, { tokens }: Wait): boolean {
-    if (typeof this.options.token !== "function" || tokens.has(token)) return false;
+    if (typeof this.options.token !== "function" || (tokens.has(token) && token.age!() < freshMs)) return false;
     if (this.token === token) this.token = undefined;
     return true;
   }
