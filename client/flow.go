@@ -99,6 +99,7 @@ type call struct {
 	badStamp  bool          // its latest attempt has ended with that refusal
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
+	forbidden *Error        // while it was in doubt. It is withdrawn from then on, to find out whether that is its end
 }
 
 func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
@@ -290,12 +291,16 @@ func (l *link) send(c *call) {
 	c.wasFirst = c == f.first
 	c.orphaned = c.wasFirst && f.expired != 0 && f.expired == c.number-1
 	waitLimit, beginBy := l.waitLimit(c), c.beginBy
+	method, body := c.payload[:c.methodLen], c.payload[c.methodLen:]
+	if c.forbidden != nil {
+		method, body, beginBy = []byte("withdrawal"), nil, pipeline.AwaitedWithdrawal
+	}
 	if l.withdraws(c) {
 		beginBy = withdrawn
 	}
 	c.badStamp = false
 	l.write(&pipeline.Call{
-		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
+		Tag: c.tag, Address: f.address, Method: method, Body: body,
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
 		FirstSent: uint64(c.firstSent), Era: c.era, UsesEras: l.conn != nil && l.conn.takesEras, Deadline: beginBy,
 		InDoubt: c.doubted && l.conn != nil && l.conn.takesDoubts,
@@ -325,6 +330,11 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	l.noteEra(f, o.Era)
 	c.badStamp = o.Code == outcome.BadStamp
 	c.doubted = c.doubted && (o.Code != outcome.Forbidden || l.client.cfg.RenewToken != nil) // else every attempt had this token
+	if c.doubted && o.Code == outcome.Forbidden && c.forbidden == nil {
+		c.forbidden = newError(o.Code, string(o.Body))
+	} else if c.forbidden != nil && o.Code == outcome.Rejected && string(o.Body) == grid.ReasonDeadline {
+		l.fail(c, c.forbidden)
+	}
 	if o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
 		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/pipeline"
 )
 
 // A call that has never been accepted may give up its number: its caller has been refused, or it needs a new identity. The calls behind
@@ -16,7 +16,7 @@ import (
 //     end soon, the flow fills the hole after all. Each call keeps its number, and those that were refused are withdrawn.
 
 // withdrawn is the deadline of a call that is only to use up its number, or to fetch its outcome.
-const withdrawn = uint64(grid.Withdrawn / grid.Time(time.Millisecond))
+const withdrawn = pipeline.Withdrawal
 
 // longestHole is how long a call in doubt behind a hole waits for those before the hole to end.
 const longestHole = 2 * time.Second

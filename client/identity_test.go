@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
+	"meridian/internal/protocol/pipeline"
 )
 
 // renewingDesk has a client with a token for one service. Once that has expired, it is given one for another.
@@ -69,4 +71,28 @@ func TestACallThatHasBegunUnderAnotherIdentityHoldsUpNoOther(t *testing.T) {
 	d.ended("a outcome unknown timeout")
 	d.call("c")
 	d.next("c 1/1/0")
+}
+
+// S4107.
+func TestACallInDoubtThatIsForbiddenIsWithdrawn(t *testing.T) {
+	for answer, ending := range map[*pipeline.Outcome]string{
+		{Code: outcome.Rejected, Body: []byte(grid.ReasonDeadline)}: "a refused forbidden",
+		{Code: outcome.Replied}: "a", // the earlier token allowed it
+	} {
+		d, expire := renewingDesk(t, "", "")
+		d.call("a")
+		expire(d.next("a 0/1/0"))
+		d.next("a 0/1/0").answer(outcome.Forbidden)
+		withdrawal := d.next("withdrawal 0/1/0")
+		if withdrawal.Deadline != pipeline.AwaitedWithdrawal {
+			t.Errorf("its deadline is %d", withdrawal.Deadline)
+		}
+		var batch pipeline.Batch
+		answer.Tag = withdrawal.Tag
+		batch.AddOutcome(answer)
+		batch.Flush(withdrawal.conn)
+		d.ended(ending)
+		d.call("b")
+		d.next("b 0/2/1")
+	}
 }

@@ -55,6 +55,9 @@ func check(b *bearer, c *pipeline.Call, identified bool) *denial {
 		as.Method, as.Received = []byte("ack"), 0
 		return checkUpkeep(b, &as, true)
 	}
+	if identified && c.IsWithdrawal() && !bytes.HasPrefix(c.Method, []byte("$")) {
+		return checkUpkeep(b, c, true) // or a call in doubt whose method is forbidden would hold up its session for good
+	}
 	if d := checkForm(c, identified); d != nil {
 		return d
 	}

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
 )
@@ -25,19 +24,13 @@ const (
 	resendWindow = time.Minute
 )
 
-// These deadlines, in milliseconds, withdraw a call. The second is merely long past, and so leaves a deferred reply open.
-const (
-	withdrawal        = uint64(time.Duration(grid.Withdrawn) / time.Millisecond)
-	awaitedWithdrawal = withdrawal + 1
-)
-
 // rateFor returns the limiter to which a request is charged. Acknowledgements, questions for eras and withdrawals, which run no handler, have their own.
 func (b *bearer) rateFor(r *http.Request) *rate.Limiter {
 	if r.ContentLength != 0 || !strings.HasPrefix(r.URL.Path, callPath) {
 		return b.rate
 	}
 	c, identified, d := parseCall(r.URL.EscapedPath(), r.Header)
-	if takeForAck(&c, true); d == nil && identified && (c.IsUpkeep() || c.Deadline == withdrawal || c.Deadline == awaitedWithdrawal) {
+	if takeForAck(&c, true); d == nil && identified && (c.IsUpkeep() || c.IsWithdrawal()) {
 		return b.upkeep
 	}
 	return b.rate

@@ -309,3 +309,21 @@ func TestAGatewayWhoseKeyHasEndedLetsNoUserIn(t *testing.T) {
 	g.change(func() { g.revoked = []string{g.key.ID()} })
 	eventually(t, "the user is refused", func() bool { return gateway.post("shop:a/echo", secret, "in") == "refusal unauthenticated" })
 }
+
+// S4107.
+func TestAWithdrawalNeedsOnlyLeaveToCallItsAddress(t *testing.T) {
+	b := &bearer{Claims: token.Claims{Role: token.Call, Grants: []token.Grant{{Address: "shop:a", Methods: []string{"add"}}}}}
+	for _, c := range []struct {
+		address, method string
+		deadline        uint64
+		passes          bool
+	}{
+		{"shop:a", "admin", pipeline.Withdrawal, true}, {"shop:a", "admin", pipeline.AwaitedWithdrawal, true},
+		{"shop:a", "admin", 0, false}, {"shop:a", "admin", 3, false}, {"shop:a", "$open", pipeline.Withdrawal, false}, {"shop:b", "add", pipeline.Withdrawal, false},
+	} {
+		call := pipeline.Call{Address: []byte(c.address), Method: []byte(c.method), Session: []byte("s"), Number: 1, FirstSent: 1, Deadline: c.deadline}
+		if d := check(b, &call, true); (d == nil) != c.passes {
+			t.Errorf("%+v: %v", c, d)
+		}
+	}
+}

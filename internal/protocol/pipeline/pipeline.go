@@ -60,6 +60,12 @@ const (
 	maxFrameBytes = frameBytes + 2*grid.MaxBodyBytes // so a call that is a little too large gets an answer
 )
 
+// These deadlines withdraw a call, which then gets its number's outcome, or else uses that number up with a reject.
+const (
+	Withdrawal        = uint64(time.Duration(grid.Withdrawn) / time.Millisecond)
+	AwaitedWithdrawal = Withdrawal + 1 // is merely long past, and so leaves a deferred reply open
+)
+
 // ErrDamaged means that a frame was too long or failed its checksum. The connection can't go on.
 var ErrDamaged = errors.New("damaged frame")
 
@@ -100,6 +106,11 @@ func (c *Call) AsksForEra() bool {
 
 // IsUpkeep reports whether c is an acknowledgement or a question, neither of which counts as a call.
 func (c *Call) IsUpkeep() bool { return c.IsAck() || c.AsksForEra() }
+
+// IsWithdrawal reports whether c's deadline withdraws it, so that it can run no handler.
+func (c *Call) IsWithdrawal() bool {
+	return c.Deadline == Withdrawal || c.Deadline == AwaitedWithdrawal
+}
 
 // IsPing reports whether c is no call, but only asks for an answer, which shows that the gateway has read all before it.
 func (c *Call) IsPing() bool { return len(c.Address)+len(c.Method)+len(c.Session)+len(c.Body) == 0 }
