@@ -30,7 +30,7 @@ const opening = "retry: 500\n"
 func (g *Gateway) guardSubscriptions() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if secret := r.URL.Query().Get("access_token"); secret != "" && r.Header["Authorization"] == nil {
-			r.Header.Set("Authorization", "Bearer "+secret)
+			r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(secret)) // as HTTP trims a header
 		}
 		b, d := g.enter(r, token.Needs(token.Call), plainWeight)
 		if d != nil {

@@ -127,3 +127,15 @@ func TestASubscriptionKeepsNoGatewayThatHasHandedOver(t *testing.T) {
 		t.Errorf("its client would not come back after %q", text)
 	}
 }
+
+// H4200.
+func TestLineBreaksInAURLMakeNoFurtherToken(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call, InFlight: 1})
+	var statuses []int
+	for _, spelling := range []string{secret + "%0A", secret, secret + "%0D%0A", secret[:len(secret)-1] + "%0A" + secret[len(secret)-1:]} {
+		response, _ := gateway.listen(spelling, "idle", false)
+		statuses = append(statuses, response.StatusCode)
+	}
+	want(t, fmt.Sprint(statuses), "[200 429 429 401]")
+}
