@@ -33,7 +33,8 @@ type job struct {
 	charge int
 
 	state    state
-	deadline time.Duration // of its timeout. When reporting, of ReportPatience
+	deadline time.Duration // of its timeout, which begins anew at its first attempt. When reporting, of ReportPatience
+	tried    bool
 	spokeAt  time.Duration // when its group last had word of it
 	granted  bool
 	revoked  bool // while it was being sent
@@ -109,6 +110,9 @@ func (s *Sender) begin(j *job) {
 	default:
 		s.enter(j, sending)
 		s.counts.attempts.Add(1)
+		if !j.tried { // or a backlog would settle where every request is sent, and none has time to be answered
+			j.tried, j.deadline = true, s.now+j.Timeout
+		}
 		a := j.tenant.rules.fill(j.Attempt)
 		a.Timeout = j.deadline - s.now
 		s.cfg.Client.Send(a, func(r Result) { s.do(func() { s.takeResult(j, r) }) })

@@ -76,9 +76,16 @@ func (r *rig) Ask(_ grid.GroupID, _ *control.Question, timeout time.Duration, do
 	r.After(time.Millisecond, func() { done(report, nil) })
 }
 
+// slowAnswer is how long the host "slow" takes.
+const slowAnswer = 20 * time.Second
+
 func (r *rig) Send(a *Attempt, done func(Result)) {
 	if r.sent[a.Tenant+" "+a.Host]++; strings.HasPrefix(a.Host, "hangs") {
 		r.After(a.Timeout, func() { done(Result{Sent: true, Failure: "no answer"}) })
+	} else if a.Host == "slow:80" && a.Timeout < slowAnswer {
+		r.After(a.Timeout, func() { done(Result{Sent: true, Failure: "no answer"}) })
+	} else if a.Host == "slow:80" {
+		r.After(slowAnswer, func() { done(Result{Sent: true, Head: outside.NewResponseHead(200)}) })
 	} else if strings.HasPrefix(a.Host, "breaks") {
 		r.After(time.Millisecond, func() { done(Result{Sent: true, Head: outside.NewResponseHead(200), Failure: "broken off"}) })
 	} else {
@@ -135,6 +142,19 @@ func TestHostsThatHangHoldUpNoOtherHostOrTenant(t *testing.T) {
 	r.expect(t, 10_000, outside.Declined, "")
 	if s := r.sender; len(s.jobs)+len(s.ordered)+len(s.active)+len(s.starved)+s.flights+s.bytes > 0 || s.ticking {
 		t.Errorf("at rest it still has %d jobs, %d flights and %d bytes", len(s.jobs), s.flights, s.bytes)
+	}
+}
+
+// P4303.
+func TestInABacklogEveryRequestIsAnsweredOrNotSent(t *testing.T) {
+	r := newRig("slow:80")
+	for range 120 {
+		r.offer("acme", "slow:80", 20)
+		r.pass(time.Second)
+	}
+	r.pass(2 * outside.DefaultTimeout)
+	if told := r.sender.Stats().Told; told[outside.Unknown] > 0 || told[outside.Unsent] == 0 || told[outside.Answered]+told[outside.Unsent] != r.offers {
+		t.Errorf("%d were answered, %d not sent, and %d lost", told[outside.Answered], told[outside.Unsent], told[outside.Unknown])
 	}
 }
 
