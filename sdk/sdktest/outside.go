@@ -29,7 +29,7 @@ type secret struct {
 }
 
 // Allow lets all services send requests to a HOST:PORT, and has a handler stand in for its server. No packet is sent. A handler that
-// panics with http.ErrAbortHandler breaks the connection, so its request is Lost. With a nil handler the host is denied again.
+// panics with http.ErrAbortHandler breaks the connection, so its request is Lost, or NoReply after a Flush. With a nil handler the host is denied again.
 func (g *Grid) Allow(host string, server http.Handler) { g.servers[canonical(host)] = server }
 
 // SetSecret keeps a value that requests to some hosts can name.
@@ -109,32 +109,47 @@ func canonical(host string) string {
 	return host
 }
 
-func (g *Grid) send(request webrules.Request, body []byte) (status sdk.Status, response sdk.Response, rest []byte) {
-	defer func() {
-		if cause := recover(); cause == http.ErrAbortHandler {
-			status, rest = sdk.Lost, []byte("the server has closed the connection")
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
+func (g *Grid) send(request webrules.Request, body []byte) (sdk.Status, sdk.Response, []byte) {
 	attempt, _ := http.NewRequest(request.Method, request.Target.String(), io.NopCloser(bytes.NewReader(body)))
 	attempt.ContentLength = int64(len(body))
 	for _, h := range request.Headers {
 		attempt.Header.Add(h.Name, h.Value)
 	}
 	recorder, secrets := httptest.NewRecorder(), webrules.SecretsOf(request.Headers)
-	g.servers[request.Host].ServeHTTP(recorder, attempt)
-	header := recorder.Result().Header
-	response = sdk.Response{Code: recorder.Code, Headers: map[string]string{}}
-	for name, values := range header {
-		response.Headers[strings.ToLower(name)] = secrets.Strike(strings.Join(values, ", "))
+	aborted := serveOrAbort(g.servers[request.Host], recorder, attempt)
+	if aborted && !recorder.Flushed {
+		return sdk.Lost, sdk.Response{}, []byte("the server has closed the connection")
 	}
-	if recorder.Body.Len() > maxBody {
-		return sdk.NoReply, response, fmt.Appendf(nil, "the response is too large: the limit is %d bytes for its body", maxBody)
+	result, response, head := recorder.Result(), sdk.Response{Code: recorder.Code, Headers: map[string]string{}}, 4
+	for name, values := range result.Header {
+		value := secrets.Strike(strings.Join(values, ", "))
+		response.Headers[strings.ToLower(name)], head = value, head+8+len(name)+len(value)
 	}
-	rest, err := secrets.StrikeBody(recorder.Body.Bytes(), header["Content-Encoding"])
+	tooLarge := fmt.Appendf(nil, "the response is too large: the limits are %d bytes for its body, and %d for its headers", maxBody, maxHead)
+	switch {
+	case head > maxHead:
+		return sdk.NoReply, sdk.Response{}, tooLarge
+	case request.Method == http.MethodHead || response.Code == http.StatusNoContent || response.Code == http.StatusNotModified:
+		return sdk.Replied, response, nil
+	case recorder.Body.Len() > maxBody:
+		return sdk.NoReply, response, tooLarge
+	case aborted && result.ContentLength < 0 || int64(recorder.Body.Len()) < result.ContentLength:
+		return sdk.NoReply, response, []byte("the response has broken off: the server has closed the connection")
+	}
+	rest, err := secrets.StrikeBody(recorder.Body.Bytes(), result.Header["Content-Encoding"])
 	if err != nil {
 		return sdk.NoReply, response, []byte(err.Error())
 	}
 	return sdk.Replied, response, clone(rest)
+}
+
+func serveOrAbort(server http.Handler, w http.ResponseWriter, r *http.Request) (aborted bool) {
+	defer func() {
+		cause := recover()
+		if aborted = cause == http.ErrAbortHandler; cause != nil && !aborted {
+			panic(cause)
+		}
+	}()
+	server.ServeHTTP(w, r)
+	return false
 }

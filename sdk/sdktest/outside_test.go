@@ -43,3 +43,47 @@ func TestARequestMeetsAGatewaysRules(t *testing.T) {
 		}
 	}
 }
+
+// P4326.
+func TestARequestEndsAsOnAGrid(t *testing.T) {
+	server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/flushed":
+			w.(http.Flusher).Flush()
+			fallthrough
+		case "/aborted":
+			panic(http.ErrAbortHandler)
+		case "/short":
+			w.Header().Set("Content-Length", "100")
+		case "/headers":
+			w.Header().Set("Long", strings.Repeat("y", 20_000))
+		}
+		fmt.Fprint(w, len(r.Header["Authorization"]))
+	})
+	for _, c := range []struct {
+		sdk.Request
+		status sdk.Status
+		body   string
+	}{
+		{sdk.Request{URL: "/", Headers: map[string]string{"Authorization": "own"}, Secrets: map[string]string{"Authorization": "key"}}, sdk.Replied, "2"},
+		{sdk.Request{URL: "/?name=Ann Lee"}, sdk.Rejected, "has a space"},
+		{sdk.Request{URL: "/aborted"}, sdk.Lost, "closed"},
+		{sdk.Request{URL: "/flushed"}, sdk.NoReply, "broken off"},
+		{sdk.Request{URL: "/short"}, sdk.NoReply, "broken off"},
+		{sdk.Request{URL: "/headers"}, sdk.NoReply, "too large"},
+		{sdk.Request{URL: "/short", Method: "HEAD"}, sdk.Replied, ""},
+	} {
+		var got sdk.Outcome
+		c.URL = "https://pay" + c.URL
+		g := sdktest.New()
+		g.SetSecret("key", "Bearer not-a-real-key", "pay:443")
+		g.Allow("pay:443", server)
+		g.Deploy("shop", sdk.Service{
+			Calls:    sdk.Calls{"pay": func(ctx *sdk.Context, _ []byte) ([]byte, error) { return nil, ctx.Fetch(c.Request, "paid", nil) }},
+			Outcomes: sdk.Outcomes{"paid": func(_ *sdk.Context, o sdk.Outcome) error { got = o; return nil }},
+		})
+		if _, err := g.Call("shop", "pay", ""); err != nil || got.Status != c.status || !strings.Contains(string(got.Body), c.body) || c.body == "" && len(got.Body) > 0 {
+			t.Errorf("%s %s: got %d %q, %v", c.Method, c.URL, got.Status, got.Body, err)
+		}
+	}
+}
