@@ -43,6 +43,7 @@ A group's word on whose request it offers is checked against the service's row, 
 
 It sends a request again by itself if a connection that was used before breaks, and the request has an `Idempotency-Key` or is a GET. Leaving out `GetBody` stops that only if there is a body.
 So a request that is `AtMostOnce` gets a connection of its own, which also spares it the doubt of a server that has just closed an idle one. HTTP/2 is off, so that a request which floods shares its connection with none.
+It has since been [replaced](one-attempt-one-request.md).
 
 ## Figures
 

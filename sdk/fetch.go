@@ -9,7 +9,7 @@ type Request struct {
 	// Secrets are further headers, each with the name of the secret that the gateway is to fill in as its value.
 	Secrets map[string]string
 	Body    []byte
-	// Timeout is how long a gateway tries, in nanoseconds: 30 s if it is 0, and at most 5 minutes.
+	// Timeout is how long a gateway tries, in nanoseconds: 30 s if it is 0, and at most 5 minutes. It may first wait as long for its turn.
 	Timeout int64
 	// AtMostOnce keeps the request from being sent again when its connection or its gateway fails. Its outcome is then Lost.
 	AtMostOnce bool
@@ -20,7 +20,7 @@ type Request struct {
 //
 //	Replied    the server has answered, with any status code: see Response. The body is the response's
 //	Rejected   nothing was sent, and nothing will be
-//	NoReply    the server has answered, but its response was too large or broke off
+//	NoReply    the server has answered, but its response was too large, or may not be whole
 //	Lost       the request may have reached the server, or may yet
 //
 // With the last three the body is the reason. Requests are sent in no order, and unless they

@@ -38,7 +38,7 @@ impl Response {
 
 impl Context<'_> {
     /// Has a request sent once this handler has succeeded. Its outcome is `Replied` if the server has answered, with any status code,
-    /// `Rejected` if nothing was sent, `NoReply` if the response was too large or broke off, and `Lost` if it may have reached the server.
+    /// `Rejected` if nothing was sent, `NoReply` if the response was too large or may not be whole, and `Lost` if it may have reached the server.
     pub fn fetch(&self, r: Fetch) -> Result<(), Error> {
         let milliseconds = ((r.timeout as u64).saturating_add(999_999) / 1_000_000).min(u32::MAX.into()); // a negative one is too long
         let mut head = [r.at_most_once.into(), milliseconds as u32, r.headers.len() as u32].map(u32::to_le_bytes).concat();
