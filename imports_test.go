@@ -25,7 +25,6 @@ var floors = []string{
 	"identity tracing",
 	"protocol",
 	"api sdk",
-	"webrules",
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world. So are all in statemachine.

@@ -18,4 +18,4 @@ So both are `NoReply`. The price is the body of every response from a server tha
 
 ## One check
 
-Package `webrules` checks a request, makes its final URL and headers, and strikes secrets. It is on the lowest floor, so that `sdktest` can use it too.
+Package `sdk/webrules` checks a request, makes its final URL and headers, and strikes secrets. It began under `internal`, and so was missing from the copy of the SDK that `meridian new` makes.

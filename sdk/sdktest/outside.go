@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"meridian/internal/webrules"
 	"meridian/sdk"
+	"meridian/sdk/webrules"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"meridian/internal/platform/limits"
 	"meridian/internal/platform/process"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 type egressResponse = connect.Response[apiv1.ListEgressResponse]

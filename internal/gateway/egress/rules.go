@@ -8,7 +8,7 @@ import (
 
 	"meridian/internal/protocol/outside"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 // An Attempt is one sending of a request that has passed all checks.

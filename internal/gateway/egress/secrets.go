@@ -13,7 +13,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 // The bounds of a secret.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/wire"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 // Limits that services, groups and gateways all have to know.

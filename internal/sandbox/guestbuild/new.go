@@ -14,6 +14,7 @@ import (
 
 	"meridian/sdk"
 	"meridian/sdk/sdktest"
+	"meridian/sdk/webrules"
 )
 
 //go:embed template
@@ -34,7 +35,8 @@ func New(dir string) error {
 	own := strings.Replace(goMod, "meridian", "service", 1) + "\nrequire meridian v0.0.0\n\nreplace meridian => ./" + sdkFolder + "\n"
 	files := fstest.MapFS{"go.mod": {Data: []byte(own)}, sdkFolder + "/go.mod": {Data: []byte(goMod)}}
 	service, _ := fs.Sub(template, "template")
-	for folder, source := range map[string]fs.FS{".": service, sdkFolder + "/sdk": sdk.Sources, sdkFolder + "/sdk/sdktest": sdktest.Sources} {
+	sources := map[string]fs.FS{".": service, sdkFolder + "/sdk": sdk.Sources, sdkFolder + "/sdk/sdktest": sdktest.Sources, sdkFolder + "/sdk/webrules": webrules.Sources}
+	for folder, source := range sources {
 		names, _ := fs.Glob(source, "*.go")
 		for _, name := range names {
 			if data, _ := fs.ReadFile(source, name); folder == "." || !strings.HasSuffix(name, "_test.go") {

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"meridian/internal/gateway/egress"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 const (

@@ -23,7 +23,7 @@ import (
 	"meridian/internal/gateway/egress"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outside"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 func attempt(t *testing.T, target string, allowed ...string) *egress.Attempt {

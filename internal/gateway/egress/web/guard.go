@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 // A Resolver finds a name's addresses, as net.Resolver does.

@@ -12,7 +12,7 @@ import (
 
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outside"
-	"meridian/internal/webrules"
+	"meridian/sdk/webrules"
 )
 
 var (

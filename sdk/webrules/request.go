@@ -1,5 +1,5 @@
 // Package webrules says which requests to a web server are well formed, what is sent for each, and what is struck from its response.
-// A gateway and package sdktest both go by it.
+// A gateway and package sdktest both go by it. Services have no use for it, and its names may change.
 package webrules
 
 import (
