@@ -28,6 +28,8 @@ const (
 	maxReasonBytes = 1 << 10
 	// writeGrace is how long after its response a request may take to be written, for its connection to be kept.
 	writeGrace = 50 * time.Millisecond
+	// See lateBody. The start outlasts a delayed acknowledgement, which takes 40 ms.
+	smallBodyBytes, headStart = 32 << 10, 50 * time.Millisecond
 )
 
 // A Client is safe for concurrent use.
@@ -118,6 +120,9 @@ func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Sec
 	disarm := context.AfterFunc(ctx, func() { c.socket.SetDeadline(time.Unix(1, 0)) })
 	// A server may answer before it has read all, and hang up. So a write that fails ends nothing: the reader finds out.
 	request, written := newRequest(a), make(chan error, 1)
+	if !wasIdle && to.scheme == "https" && len(a.Body) > smallBodyBytes {
+		request.Body = &lateBody{ReadCloser: request.Body}
+	}
 	go func() { written <- request.Write(c) }()
 	var reusable bool
 	result.Head, result.Body, reusable, err = c.readResponse(request, secrets)
@@ -131,6 +136,21 @@ func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Sec
 	}
 	result.Sent = true
 	return result, err
+}
+
+// A lateBody gives its request's head a start, on a new connection of TLS. By Nagle's algorithm a server may hold an early refusal
+// behind its session tickets, and if it then closes with a part of the body unread, it never sends that.
+type lateBody struct {
+	io.ReadCloser
+	begun bool
+}
+
+func (b *lateBody) Read(p []byte) (int, error) {
+	if !b.begun {
+		b.begun = true
+		time.Sleep(headStart)
+	}
+	return b.ReadCloser.Read(p)
 }
 
 func endsWell(written <-chan error) bool {

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian/internal/gateway/egress"
 	"meridian/internal/protocol/grid"
@@ -71,17 +72,33 @@ func TestOnlyABodyThatIsKnownToBeWholeIsGiven(t *testing.T) {
 	}
 }
 
-// P4305.
+// P4305. The connection has been used before, so the body follows its head at once.
 func TestAnAnswerThatComesBeforeTheRequestsEndIsRead(t *testing.T) {
-	client, base := serveRaw(t, true, func(conn net.Conn, _ *bufio.Reader) {
+	client, base := serveRaw(t, true, func(conn net.Conn, in *bufio.Reader) {
+		io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+		http.ReadRequest(in)
 		io.WriteString(conn, "HTTP/1.1 413 Too Large\r\nContent-Length: 7\r\nConnection: close\r\n\r\ntoo big")
 	})
 	for range 40 {
 		a := attempt(t, base)
+		client.exchange(a)
 		a.Body = make([]byte, grid.MaxBodyBytes)
-		if r := client.exchange(a); string(r.Body) != "too big" {
+		if r := client.exchange(a); r.Failure != "" {
 			t.Fatalf("got %+v", r)
 		}
+	}
+}
+
+func TestALargeBodyOnANewConnectionGivesItsHeadAStart(t *testing.T) {
+	began := time.Now()
+	client, base := serveRaw(t, true, func(conn net.Conn, in *bufio.Reader) {
+		in.ReadByte()
+		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n%5t", time.Since(began) >= headStart)
+	})
+	a := attempt(t, base)
+	a.Body = make([]byte, smallBodyBytes+1)
+	if r := client.exchange(a); string(r.Body) != " true" {
+		t.Errorf("got %q, and the failure %q", r.Body, r.Failure)
 	}
 }
 
