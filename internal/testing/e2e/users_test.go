@@ -124,7 +124,7 @@ func TestATenantsUsersThroughEachInterface(t *testing.T) {
 func TestUsersKeysOutliveARolloutAndABackup(t *testing.T) {
 	slow.Only(t)
 	next, place := gridtest.Successor(t), t.TempDir()
-	u, acme, _ := newTenantWithUsers(t, "--groups 1 --replicas 3")
+	u, acme, key := newTenantWithUsers(t, "--groups 1 --replicas 3")
 	removed := u.run("%s", acme.line("user-key create removed.pem"))
 	u.run("%s", acme.line("user-key remove %s", removed))
 	alice, thief := u.signIn("alice", "users.pem"), u.signIn("alice", "removed.pem")
@@ -139,6 +139,7 @@ func TestUsersKeysOutliveARolloutAndABackup(t *testing.T) {
 	check(u)
 	restored := newWarmUser(t)
 	restored.run("restore %s --port 0", place)
+	restored.run("user-key resume %s --tenant acme", key)
 	check(restored)
 }
 
