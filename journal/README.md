@@ -119,6 +119,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
 - [tenants](tenants.md): where a call is checked, sharing a group by tenant, and quotas that no move counts twice.
+- [one-identity-for-a-token](one-identity-for-a-token.md): whose a token's sessions are, which time ends it, and what a restore brings back.
 - [users-tokens](users-tokens.md): tokens that a tenant signs for any number of users, how their keys travel, and what 100,000 of them cost.
 - [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
 - [sharing-among-tenants](sharing-among-tenants.md): charging each request of the API to an account, so that no tenant crowds out another.
@@ -135,6 +136,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [service-logs](service-logs.md): where a service's log lives, how it goes on after a move, and how a trap gets its stack.
 - [pushes](pushes.md): events among a service's keys, ids that survive going back, and one question for each group.
 - [queries](queries.md): reads that one replica answers, and a read index that needs no leader.
+- [one-attempt-one-request](one-attempt-one-request.md): why the sender of requests keeps its own connections.
 - [requests-to-the-outside](requests-to-the-outside.md): a request as a call, who may send it, and where the rules and secrets are kept.
 - [classes](classes.md): millions of instances in a few services: their keys, their sessions, their turns and their migrations.
 - [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.

@@ -317,6 +317,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L1120](L1120-node-behind-a-retrying-proxy.md): behind a proxy that retries, a call from Node got another call's reply.
 - [L1102](L1102-an-old-resend-at-a-closed-service.md): ten minutes after it ran, a call to a closed service was told that it was refused.
 - [L2320](L2320-an-instance-gave-anothers-reply.md): a call to one instance was given another's reply.
+- [L4009](L4009-a-renewed-token-ran-a-call-twice.md): a call ran twice if its token was renewed by another kind with the same subject.
 
 ## Commands raced, or acted before they had checked
 
@@ -445,6 +446,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1500](S1500-one-group-kept-the-autopilot-from-others.md): a group that couldn't be relieved kept the autopilot from the others.
 - [S2322](S2322-a-quota-blocked-abandon.md): a tenant's quota of CPU blocked `meridian abandon`.
 - [P2323](P2323-overdue-services-hid-another-tenants.md): one tenant's overdue services hid another's from its metrics.
+- [P4325](P4325-tokens-shared-a-limit-of-listeners.md): a token's first subscription was refused for what other tokens had open.
 
 ## A token or a key was trusted with too much, or for too long
 
@@ -470,6 +472,13 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [K62](K62-a-replaced-replicas-key-lived-on.md): a replaced replica's key worked for as long.
 - [K51](K51-a-registry-replicas-key-is-an-operator.md): the key of a gateway, or of a registry's replica, is an operator.
 - [H1261](H1261-a-signature-never-lapses.md): a signature that was sent in vain never lapses.
+- [H4200](H4200-line-breaks-made-new-tokens.md): line breaks in `?access_token=` made any number of tokens of one.
+- [H4201](H4201-a-claim-with-a-capital-replaced-another.md): a claim named `Sub`, `EXP` or `Allow` replaced `sub`, `exp` or `allow`.
+- [H4202](H4202-a-gateways-clock-judged-tokens.md): one gateway's wrong clock let in expired tokens, or refused good ones.
+- [H4203](H4203-a-restore-brought-back-a-removed-key.md): a restore brought back a removed key for users.
+- [H4204](H4204-a-service-read-a-secret-by-gzip.md): a service read a secret by asking for gzip.
+- [H4205](H4205-a-secret-was-logged.md): a secret that a server quoted was written to the gateway's log.
+- [H4206](H4206-a-request-was-resent-after-a-denial.md): a request was sent again, with its secret, after its host was denied.
 
 ## An error or a report said more than was known
 
@@ -497,6 +506,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [console-showed-the-unknown-as-nothing](../console-showed-the-unknown-as-nothing.md): the console showed what it didn't know as nothing.
 - [P1844](P1844-up-said-ready-while-a-group-was-down.md): `up` said that the grid was ready while a group was down.
 - [P2326](P2326-a-partly-deleted-class-passed-for-whole.md): a class that was partly deleted passed for a whole one.
+- [P4324](P4324-an-expiry-looked-like-an-outage.md): when a token expired, the API said that the group couldn't be reached.
+- [L4017](L4017-a-cut-response-was-called-whole.md): a response that was cut short was `Replied`, with half its body.
 
 ## A session's gaps or last replies were left unsettled
 
@@ -513,6 +524,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S967](S967-a-forgotten-session-was-shut-out.md): a Go session was shut out for 5 minutes after its gateway had been cut off for 10.
 - [S2900](S2900-a-session-was-shut-out-after-a-revival.md): after a revival, a call in doubt could shut a Go session out for 5 minutes, and the manual gave no way out of `gap`.
 - [P812](P812-a-refusal-for-the-cpu-quota-stops-a-session.md): at a quota of CPU, a session's calls waited up to 9 s to be refused.
+- [S4107](S4107-a-forbidden-call-stopped-its-session.md): with `RenewToken`, one forbidden call stopped a Go client's session for good.
 
 ## Timers or messages lost their order
 
@@ -581,6 +593,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P820](P820-a-rust-outcome-was-delivered-for-ever.md): in Rust, an outcome was delivered for ever.
 - [S1140](S1140-a-first-backups-leftovers-stayed.md): what a place's first backup had left was never freed.
 - [S1146](S1146-a-full-s3-server-stopped-a-revival.md): a full S3 server stopped a revival.
+- [P4323](P4323-typescript-kept-an-expired-token.md): the TypeScript client didn't renew a token that had expired while its gateway was away.
+- [P4305](P4305-an-early-answer-was-dropped.md): a request that was answered early was sent again, or called `Lost`.
 
 ## Health was guessed from the wrong signs
 
@@ -610,6 +624,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P801 and P901](P801-a-copy-that-waits-is-aborted.md): a copy that is made to wait is aborted.
 - [S1122](S1122-slow-transfers-were-aborted.md): the TypeScript client aborted transfers that were advancing.
 - [S1424](S1424-many-uploads-were-aborted.md): the TypeScript client aborted many uploads that shared a slow link.
+- [P4303](P4303-a-backlog-lost-every-request.md): under a steady backlog, every request to a healthy server was sent and then `Lost`.
 
 ## A wait had no end, or a retry chose the same target
 
@@ -783,6 +798,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1501](P1501-the-autopilot-dropped-a-staged-copy.md): the autopilot dropped an operator's staged copy.
 - [P1848](P1848-two-spellings-of-a-host-got-one-port.md): two spellings of a host got the same port.
 - [S2321](S2321-a-destroyed-instance-kept-a-ticket.md): an instance that was destroyed kept a deferred reply open.
+- [L4016](L4016-an-escaped-slash-was-sent-as-a-slash.md): an escaped slash was sent as a slash, if the path also had `|`, `é` or a space.
+- [L4019](L4019-a-secret-kept-its-byte-order-mark.md): a secret's byte order mark was kept, and sent to the server.
+- [P4326](P4326-sdktest-ended-requests-differently.md): `sdktest` and a grid ended the same request differently.
 
 ## A test or its tools rested on timing
 
