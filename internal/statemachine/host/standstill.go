@@ -16,7 +16,7 @@ import (
 
 // onStandstill has services take no turn for a time, in place of any such time that they had left.
 func (h *Host) onStandstill(order *control.Standstill) {
-	until := h.env.Now.Add(min(time.Duration(order.Millis)*time.Millisecond, h.limits.LongestRest.Get()))
+	until := h.env.Now.Add(h.limits.LongestRest.Clamp(time.Duration(order.Millis) * time.Millisecond))
 	for _, id := range order.Services {
 		if h.knows(grid.ServiceID(id)) && h.rows[id].service != nil {
 			h.rows[id].service.stillUntil = until

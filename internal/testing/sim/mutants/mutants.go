@@ -283,7 +283,7 @@ var mutants = []mutant{
 	{"leave-timers-behind", []edit{{
 		"internal/statemachine/host/arrivals.go",
 		"	h.adopt(s)\n",
-		"	h.adopt(s)\n	for s.timers.Len() > 0 {\n		name, _ := s.timers.Next()\n		s.timers.Take(name)\n	}\n",
+		"	h.adopt(s)\n	for s.timers.Len() > 0 {\n		s.timers.Take(s.timers.Next().Name())\n	}\n",
 	}}},
 	{"run-an-early-call", []edit{{
 		"internal/statemachine/host/calls/incoming.go",
