@@ -430,8 +430,10 @@ type InspectResponse struct {
 	Timers        *InspectResponse_Timers  `protobuf:"bytes,5,opt,name=timers,proto3" json:"timers,omitempty"`
 	Calls         *InspectResponse_Calls   `protobuf:"bytes,6,opt,name=calls,proto3" json:"calls,omitempty"`
 	Replies       *InspectResponse_Replies `protobuf:"bytes,7,opt,name=replies,proto3" json:"replies,omitempty"`
-	Migrations    []*ClassMigration        `protobuf:"bytes,8,rep,name=migrations,proto3" json:"migrations,omitempty"` // oldest first
-	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"`     // if it has ever been revived: loading, waiting, importing or running
+	Migrations    []*ClassMigration        `protobuf:"bytes,8,rep,name=migrations,proto3" json:"migrations,omitempty"`                            // oldest first
+	History       *MigrationHistory        `protobuf:"bytes,420,opt,name=history,proto3" json:"history,omitempty"`                                // with those, as far as this partition has seen it
+	HasInstances  bool                     `protobuf:"varint,421,opt,name=has_instances,json=hasInstances,proto3" json:"has_instances,omitempty"` // likewise
+	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"`                                // if it has ever been revived: loading, waiting, importing or running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,20 @@ func (x *InspectResponse) GetMigrations() []*ClassMigration {
 		return x.Migrations
 	}
 	return nil
+}
+
+func (x *InspectResponse) GetHistory() *MigrationHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetHasInstances() bool {
+	if x != nil {
+		return x.HasInstances
+	}
+	return false
 }
 
 func (x *InspectResponse) GetRevival() string {
@@ -1303,7 +1319,7 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\n" +
 	"LIST_CALLS\x10\x03\x12\x10\n" +
 	"\fLIST_REPLIES\x10\x04\x12\x13\n" +
-	"\x0fLIST_MIGRATIONS\x10\x05\"\xd5\x06\n" +
+	"\x0fLIST_MIGRATIONS\x10\x05\"\xb5\a\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
@@ -1314,7 +1330,9 @@ const file_api_v1_debug_proto_rawDesc = "" +
 	"\areplies\x18\a \x01(\v2$.meridian.v1.InspectResponse.RepliesR\areplies\x12;\n" +
 	"\n" +
 	"migrations\x18\b \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
-	"migrations\x12\x19\n" +
+	"migrations\x128\n" +
+	"\ahistory\x18\xa4\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\x12$\n" +
+	"\rhas_instances\x18\xa5\x03 \x01(\bR\fhasInstances\x12\x19\n" +
 	"\arevival\x18\xd4\x02 \x01(\tR\arevival\x1au\n" +
 	"\x04Keys\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.meridian.v1.StoredPairR\x05items\x12\x12\n" +
@@ -1405,7 +1423,8 @@ var file_api_v1_debug_proto_goTypes = []any{
 	(*InspectResponse_Replies)(nil), // 18: meridian.v1.InspectResponse.Replies
 	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
 	(*ClassMigration)(nil),          // 20: meridian.v1.ClassMigration
-	(*durationpb.Duration)(nil),     // 21: google.protobuf.Duration
+	(*MigrationHistory)(nil),        // 21: meridian.v1.MigrationHistory
+	(*durationpb.Duration)(nil),     // 22: google.protobuf.Duration
 }
 var file_api_v1_debug_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.LogsResponse.lines:type_name -> meridian.v1.LogLine
@@ -1417,24 +1436,25 @@ var file_api_v1_debug_proto_depIdxs = []int32{
 	17, // 6: meridian.v1.InspectResponse.calls:type_name -> meridian.v1.InspectResponse.Calls
 	18, // 7: meridian.v1.InspectResponse.replies:type_name -> meridian.v1.InspectResponse.Replies
 	20, // 8: meridian.v1.InspectResponse.migrations:type_name -> meridian.v1.ClassMigration
-	7,  // 9: meridian.v1.StoredPair.value:type_name -> meridian.v1.Excerpt
-	19, // 10: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	7,  // 11: meridian.v1.Timer.body:type_name -> meridian.v1.Excerpt
-	10, // 12: meridian.v1.Timer.failure:type_name -> meridian.v1.HandlerFailure
-	7,  // 13: meridian.v1.OpenCall.context:type_name -> meridian.v1.Excerpt
-	10, // 14: meridian.v1.OpenCall.failure:type_name -> meridian.v1.HandlerFailure
-	9,  // 15: meridian.v1.DeferredReply.timeout:type_name -> meridian.v1.Timer
-	21, // 16: meridian.v1.DeferredReply.age:type_name -> google.protobuf.Duration
-	21, // 17: meridian.v1.AbandonRequest.older_than:type_name -> google.protobuf.Duration
-	8,  // 18: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
-	9,  // 19: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
-	11, // 20: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
-	12, // 21: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 9: meridian.v1.InspectResponse.history:type_name -> meridian.v1.MigrationHistory
+	7,  // 10: meridian.v1.StoredPair.value:type_name -> meridian.v1.Excerpt
+	19, // 11: meridian.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	7,  // 12: meridian.v1.Timer.body:type_name -> meridian.v1.Excerpt
+	10, // 13: meridian.v1.Timer.failure:type_name -> meridian.v1.HandlerFailure
+	7,  // 14: meridian.v1.OpenCall.context:type_name -> meridian.v1.Excerpt
+	10, // 15: meridian.v1.OpenCall.failure:type_name -> meridian.v1.HandlerFailure
+	9,  // 16: meridian.v1.DeferredReply.timeout:type_name -> meridian.v1.Timer
+	22, // 17: meridian.v1.DeferredReply.age:type_name -> google.protobuf.Duration
+	22, // 18: meridian.v1.AbandonRequest.older_than:type_name -> google.protobuf.Duration
+	8,  // 19: meridian.v1.InspectResponse.Keys.items:type_name -> meridian.v1.StoredPair
+	9,  // 20: meridian.v1.InspectResponse.Timers.items:type_name -> meridian.v1.Timer
+	11, // 21: meridian.v1.InspectResponse.Calls.items:type_name -> meridian.v1.OpenCall
+	12, // 22: meridian.v1.InspectResponse.Replies.items:type_name -> meridian.v1.DeferredReply
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_debug_proto_init() }

@@ -23,23 +23,24 @@ const (
 
 // A Service is a row of the registry's table.
 type Service struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // stands for the address inside the grid
-	Group         uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`  // counts its owners, from 1
-	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of its code
-	Pinned        bool                   `protobuf:"varint,6,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	Deleted       bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"` // the move that it is in, if any, unless that is staged
-	StagedMove    uint64                 `protobuf:"varint,320,opt,name=staged_move,json=stagedMove,proto3" json:"staged_move,omitempty"`
-	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`        // empty if it has none
-	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"`   // unset if it is private
-	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`         // the subject that may change it. Only its exports and imports are told that
-	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"` // how often it has been revived
-	Class         *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`        // if it is a partition. Its address is then CLASS#NUMBER
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Address        string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Id             uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // stands for the address inside the grid
+	Group          uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch          uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`  // counts its owners, from 1
+	Module         []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of its code
+	Pinned         bool                   `protobuf:"varint,6,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Deleted        bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Move           uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"` // the move that it is in, if any, unless that is staged
+	StagedMove     uint64                 `protobuf:"varint,320,opt,name=staged_move,json=stagedMove,proto3" json:"staged_move,omitempty"`
+	Tenant         string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`                                          // empty if it has none
+	Audience       *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"`                                     // unset if it is private
+	Owner          string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`                                           // the subject that may change it. Only its exports and imports are told that
+	Revivals       uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`                                   // how often it has been revived
+	Class          *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`                                          // if it is a partition. Its address is then CLASS#NUMBER
+	HistoryUnknown bool                   `protobuf:"varint,425,opt,name=history_unknown,json=historyUnknown,proto3" json:"history_unknown,omitempty"` // the registry has yet to be told its class's migrations: see UpgradeRequest.history
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -168,6 +169,13 @@ func (x *Service) GetClass() *Class {
 		return x.Class
 	}
 	return nil
+}
+
+func (x *Service) GetHistoryUnknown() bool {
+	if x != nil {
+		return x.HistoryUnknown
+	}
+	return false
 }
 
 // A Class is one module and a fixed number of partitions, each of which is a service. The instance CLASS@KEY is a private range of
@@ -899,8 +907,9 @@ type NewService struct {
 	// in its request, that service is returned, so that an import can go on.
 	Export string `protobuf:"bytes,4,opt,name=export,proto3" json:"export,omitempty"`
 	// The subject that may upgrade, export and delete it. The default is your own, and only an operator may name another.
-	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
-	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"` // if set, the request is refused unless this tenant owns the address
+	Owner         string   `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Tenant        string   `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`                // if set, the request is refused unless this tenant owns the address
+	Migrated      []uint64 `protobuf:"fixed64,420,rep,packed,name=migrated,proto3" json:"migrated,omitempty"` // with importing: the one in ExportHead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +986,13 @@ func (x *NewService) GetTenant() string {
 	return ""
 }
 
+func (x *NewService) GetMigrated() []uint64 {
+	if x != nil {
+		return x.Migrated
+	}
+	return nil
+}
+
 type DeployResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Module        []byte                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`     // the hash
@@ -1042,7 +1058,8 @@ type UpgradeRequest struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Module  *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
 	// Optional. This handler of the new code runs first, atomically with the change. If it fails, the upgrade is refused.
-	// If the service runs this module, and has run this migration since it got that, the upgrade succeeds and runs nothing.
+	// If the service has run this migration, it doesn't again: the upgrade then succeeds if it keeps the module, and is otherwise refused.
+	// For a partition it puts the migration in force with the module, and each instance runs it once.
 	Migration string `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
 	// Optional. A label for one more run of such a migration. It runs once for each label.
 	// Without one the answer is FAILED_PRECONDITION if an earlier release may have run the migration: see docs/migrations.md.
@@ -1051,8 +1068,11 @@ type UpgradeRequest struct {
 	Revival bool `protobuf:"varint,422,opt,name=revival,proto3" json:"revival,omitempty"`
 	// With that: the upgrade is refused unless this is still the service's count of revivals, or is 0.
 	Revivals uint32 `protobuf:"varint,423,opt,name=revivals,proto3" json:"revivals,omitempty"`
-	// For a partition: the migrations of its class that it lacks, in order. It is given them first, atomically with the rest.
-	Missed        []*ClassMigration `protobuf:"bytes,424,rep,name=missed,proto3" json:"missed,omitempty"`
+	// These two are for a partition whose Service has history_unknown. For any other they are ignored.
+	// Migrations that it lacks, in order. It is given them first, atomically with the rest.
+	Missed []*ClassMigration `protobuf:"bytes,424,rep,name=missed,proto3" json:"missed,omitempty"`
+	// What all of the class's partitions have recorded, as Inspect lists it. The registry keeps it from now on.
+	History       *MigrationHistory `protobuf:"bytes,425,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,13 +1156,19 @@ func (x *UpgradeRequest) GetMissed() []*ClassMigration {
 	return nil
 }
 
-// A ClassMigration is in a partition's list of those that each instance runs before its next message.
+func (x *UpgradeRequest) GetHistory() *MigrationHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// A ClassMigration is one that each instance of a class runs once.
 type ClassMigration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty if the partition's instances are spared it
-	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"` // stands for the name and its label. It is 0 if it was taken back, and another has followed
-	Left          []byte                 `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"` // the hash of the module that it replaced, if it did
-	TakenBack     bool                   `protobuf:"varint,4,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                             // empty if the partition's instances are spared it
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`                             // stands for the name and its label. It is 0 if an earlier release has forgotten which that was
+	TakenBack     bool                   `protobuf:"varint,4,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"` // in InspectResponse.migrations: it is not in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,18 +1217,64 @@ func (x *ClassMigration) GetRun() uint64 {
 	return 0
 }
 
-func (x *ClassMigration) GetLeft() []byte {
-	if x != nil {
-		return x.Left
-	}
-	return nil
-}
-
 func (x *ClassMigration) GetTakenBack() bool {
 	if x != nil {
 		return x.TakenBack
 	}
 	return false
+}
+
+// A MigrationHistory says which migrations are in force with each module that a class has run.
+type MigrationHistory struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Migrations    []*ClassMigration          `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"` // it only grows
+	Modules       []*MigrationHistory_Module `protobuf:"bytes,2,rep,name=modules,proto3" json:"modules,omitempty"`       // the latest last
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationHistory) Reset() {
+	*x = MigrationHistory{}
+	mi := &file_api_v1_services_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationHistory) ProtoMessage() {}
+
+func (x *MigrationHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationHistory.ProtoReflect.Descriptor instead.
+func (*MigrationHistory) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MigrationHistory) GetMigrations() []*ClassMigration {
+	if x != nil {
+		return x.Migrations
+	}
+	return nil
+}
+
+func (x *MigrationHistory) GetModules() []*MigrationHistory_Module {
+	if x != nil {
+		return x.Modules
+	}
+	return nil
 }
 
 type UpgradeResponse struct {
@@ -1217,7 +1289,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1301,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1314,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpgradeResponse) GetService() *Service {
@@ -1284,7 +1356,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1368,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1381,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRequest) GetAddress() string {
@@ -1339,7 +1411,7 @@ type Exported struct {
 
 func (x *Exported) Reset() {
 	*x = Exported{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1423,7 @@ func (x *Exported) String() string {
 func (*Exported) ProtoMessage() {}
 
 func (x *Exported) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1436,7 @@ func (x *Exported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exported.ProtoReflect.Descriptor instead.
 func (*Exported) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exported) GetAddress() string {
@@ -1404,7 +1476,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1488,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1501,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1454,7 +1526,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1538,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1551,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1543,7 +1615,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1627,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1640,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1612,7 +1684,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1696,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1709,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1676,7 +1748,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1760,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1773,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1766,14 +1838,15 @@ type ExportHead struct {
 	Module        *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"` // both code and hash
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`   // see NewService
 	Tenant        string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Class         *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"` // if the service is a partition
+	Class         *Class                 `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`                // if the service is a partition
+	Migrated      []uint64               `protobuf:"fixed64,420,rep,packed,name=migrated,proto3" json:"migrated,omitempty"` // the runs of the migrations that its data has had. A partition has those among its pairs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1858,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1871,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1836,6 +1909,13 @@ func (x *ExportHead) GetClass() *Class {
 	return nil
 }
 
+func (x *ExportHead) GetMigrated() []uint64 {
+	if x != nil {
+		return x.Migrated
+	}
+	return nil
+}
+
 // Unfinished counts the work that a service has under way.
 type Unfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1848,7 +1928,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1940,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1953,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1910,7 +1990,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2002,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2015,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1980,7 +2060,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[27]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2072,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[27]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2085,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -2044,7 +2124,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[28]
+	mi := &file_api_v1_services_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2136,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[28]
+	mi := &file_api_v1_services_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,14 +2149,66 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{29}
+}
+
+type MigrationHistory_Module struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	InForce       []uint32               `protobuf:"varint,2,rep,packed,name=in_force,json=inForce,proto3" json:"in_force,omitempty"` // places in migrations, in the order in which an instance runs them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationHistory_Module) Reset() {
+	*x = MigrationHistory_Module{}
+	mi := &file_api_v1_services_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationHistory_Module) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationHistory_Module) ProtoMessage() {}
+
+func (x *MigrationHistory_Module) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationHistory_Module.ProtoReflect.Descriptor instead.
+func (*MigrationHistory_Module) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *MigrationHistory_Module) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *MigrationHistory_Module) GetInForce() []uint32 {
+	if x != nil {
+		return x.InForce
+	}
+	return nil
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x88\x03\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\xb2\x03\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -2093,7 +2225,8 @@ const file_api_v1_services_proto_rawDesc = "" +
 	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12\x14\n" +
 	"\x05owner\x18\v \x01(\tR\x05owner\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12)\n" +
-	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"?\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x12(\n" +
+	"\x0fhistory_unknown\x18\xa9\x03 \x01(\bR\x0ehistoryUnknown\"?\n" +
 	"\x05Class\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -2150,7 +2283,7 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"partitions\x18\x02 \x01(\rR\n" +
 	"partitions\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xaf\x01\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xcc\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2158,12 +2291,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\timporting\x18\x03 \x01(\bR\timporting\x12\x16\n" +
 	"\x06export\x18\x04 \x01(\tR\x06export\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenantB\b\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\bmigrated\x18\xa4\x03 \x03(\x06R\bmigratedB\b\n" +
 	"\x06_group\"t\n" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xfb\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xb5\x02\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
@@ -2171,13 +2305,21 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x05again\x18\xa5\x03 \x01(\tR\x05again\x12\x19\n" +
 	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12\x1b\n" +
 	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\x124\n" +
-	"\x06missed\x18\xa8\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\"i\n" +
+	"\x06missed\x18\xa8\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\x128\n" +
+	"\ahistory\x18\xa9\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\"[\n" +
 	"\x0eClassMigration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\fR\x04left\x12\x1d\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1d\n" +
 	"\n" +
-	"taken_back\x18\x04 \x01(\bR\ttakenBack\"\xaf\x01\n" +
+	"taken_back\x18\x04 \x01(\bR\ttakenBackJ\x04\b\x03\x10\x04\"\xc8\x01\n" +
+	"\x10MigrationHistory\x12;\n" +
+	"\n" +
+	"migrations\x18\x01 \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
+	"migrations\x12>\n" +
+	"\amodules\x18\x02 \x03(\v2$.meridian.v1.MigrationHistory.ModuleR\amodules\x1a7\n" +
+	"\x06Module\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x19\n" +
+	"\bin_force\x18\x02 \x03(\rR\ainForce\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -2217,14 +2359,15 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x16.meridian.v1.ExportEndH\x00R\x03endB\x06\n" +
-	"\x04part\"\xac\x01\n" +
+	"\x04part\"\xc9\x01\n" +
 	"\n" +
 	"ExportHead\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12)\n" +
-	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"T\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x12\x1b\n" +
+	"\bmigrated\x18\xa4\x03 \x03(\x06R\bmigrated\"T\n" +
 	"\n" +
 	"Unfinished\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x14\n" +
@@ -2255,41 +2398,43 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_v1_services_proto_goTypes = []any{
-	(*Service)(nil),              // 0: meridian.v1.Service
-	(*Class)(nil),                // 1: meridian.v1.Class
-	(*Module)(nil),               // 2: meridian.v1.Module
-	(*CallRequest)(nil),          // 3: meridian.v1.CallRequest
-	(*CallIdentity)(nil),         // 4: meridian.v1.CallIdentity
-	(*CallResponse)(nil),         // 5: meridian.v1.CallResponse
-	(*QueryRequest)(nil),         // 6: meridian.v1.QueryRequest
-	(*QueryResponse)(nil),        // 7: meridian.v1.QueryResponse
-	(*WhereRequest)(nil),         // 8: meridian.v1.WhereRequest
-	(*WhereResponse)(nil),        // 9: meridian.v1.WhereResponse
-	(*DeployRequest)(nil),        // 10: meridian.v1.DeployRequest
-	(*NewClass)(nil),             // 11: meridian.v1.NewClass
-	(*NewService)(nil),           // 12: meridian.v1.NewService
-	(*DeployResponse)(nil),       // 13: meridian.v1.DeployResponse
-	(*UpgradeRequest)(nil),       // 14: meridian.v1.UpgradeRequest
-	(*ClassMigration)(nil),       // 15: meridian.v1.ClassMigration
-	(*UpgradeResponse)(nil),      // 16: meridian.v1.UpgradeResponse
-	(*DeleteRequest)(nil),        // 17: meridian.v1.DeleteRequest
-	(*Exported)(nil),             // 18: meridian.v1.Exported
-	(*DeleteResponse)(nil),       // 19: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),  // 20: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil), // 21: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),        // 22: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),       // 23: meridian.v1.ExportResponse
-	(*ExportHead)(nil),           // 24: meridian.v1.ExportHead
-	(*Unfinished)(nil),           // 25: meridian.v1.Unfinished
-	(*ExportEnd)(nil),            // 26: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 27: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 28: meridian.v1.ImportResponse
-	(*Audience)(nil),             // 29: meridian.v1.Audience
+	(*Service)(nil),                 // 0: meridian.v1.Service
+	(*Class)(nil),                   // 1: meridian.v1.Class
+	(*Module)(nil),                  // 2: meridian.v1.Module
+	(*CallRequest)(nil),             // 3: meridian.v1.CallRequest
+	(*CallIdentity)(nil),            // 4: meridian.v1.CallIdentity
+	(*CallResponse)(nil),            // 5: meridian.v1.CallResponse
+	(*QueryRequest)(nil),            // 6: meridian.v1.QueryRequest
+	(*QueryResponse)(nil),           // 7: meridian.v1.QueryResponse
+	(*WhereRequest)(nil),            // 8: meridian.v1.WhereRequest
+	(*WhereResponse)(nil),           // 9: meridian.v1.WhereResponse
+	(*DeployRequest)(nil),           // 10: meridian.v1.DeployRequest
+	(*NewClass)(nil),                // 11: meridian.v1.NewClass
+	(*NewService)(nil),              // 12: meridian.v1.NewService
+	(*DeployResponse)(nil),          // 13: meridian.v1.DeployResponse
+	(*UpgradeRequest)(nil),          // 14: meridian.v1.UpgradeRequest
+	(*ClassMigration)(nil),          // 15: meridian.v1.ClassMigration
+	(*MigrationHistory)(nil),        // 16: meridian.v1.MigrationHistory
+	(*UpgradeResponse)(nil),         // 17: meridian.v1.UpgradeResponse
+	(*DeleteRequest)(nil),           // 18: meridian.v1.DeleteRequest
+	(*Exported)(nil),                // 19: meridian.v1.Exported
+	(*DeleteResponse)(nil),          // 20: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),     // 21: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),    // 22: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),           // 23: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),          // 24: meridian.v1.ExportResponse
+	(*ExportHead)(nil),              // 25: meridian.v1.ExportHead
+	(*Unfinished)(nil),              // 26: meridian.v1.Unfinished
+	(*ExportEnd)(nil),               // 27: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),           // 28: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),          // 29: meridian.v1.ImportResponse
+	(*MigrationHistory_Module)(nil), // 30: meridian.v1.MigrationHistory.Module
+	(*Audience)(nil),                // 31: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	29, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	31, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
 	1,  // 1: meridian.v1.Service.class:type_name -> meridian.v1.Class
 	4,  // 2: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
 	0,  // 3: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
@@ -2300,19 +2445,22 @@ var file_api_v1_services_proto_depIdxs = []int32{
 	0,  // 8: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
 	2,  // 9: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
 	15, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
-	0,  // 11: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	18, // 12: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
-	0,  // 13: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	24, // 14: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	26, // 15: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	2,  // 16: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	1,  // 17: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
-	25, // 18: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 11: meridian.v1.UpgradeRequest.history:type_name -> meridian.v1.MigrationHistory
+	15, // 12: meridian.v1.MigrationHistory.migrations:type_name -> meridian.v1.ClassMigration
+	30, // 13: meridian.v1.MigrationHistory.modules:type_name -> meridian.v1.MigrationHistory.Module
+	0,  // 14: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
+	19, // 15: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	0,  // 16: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	25, // 17: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	27, // 18: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	2,  // 19: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	1,  // 20: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
+	26, // 21: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -2324,20 +2472,20 @@ func file_api_v1_services_proto_init() {
 	file_api_v1_services_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[23].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[24].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

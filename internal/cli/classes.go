@@ -138,3 +138,8 @@ func (r *remote) notePartitions(ctx context.Context, addresses []string) {
 		}
 	}
 }
+
+func isPartitionOf(s *apiv1.Service, class string) bool {
+	own, isPartition := grid.ClassOf(s.Address)
+	return isPartition && own == class
+}

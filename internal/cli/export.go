@@ -144,7 +144,7 @@ Anyone else's import is their own.`,
 			if address == "" {
 				address, _ = grid.ClassOf(head.Address)
 			}
-			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, head.Owner)}
+			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, head.Owner), Migrated: head.Migrated}
 			if grid.Prefix(address) == head.Tenant {
 				wanted.Tenant = head.Tenant // or in another grid, all who have no tenant could call it
 			}

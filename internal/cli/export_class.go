@@ -68,7 +68,7 @@ func (f *classFile) write(part *apiv1.ExportResponse) error {
 	if f.head == nil {
 		f.head = head
 	} else if !bytes.Equal(head.Module.GetHash(), f.head.Module.GetHash()) {
-		return advise(fmt.Errorf("%s and %s run different modules", f.head.Address, head.Address), `Finish "meridian upgrade --class", and export again.`)
+		return advise(fmt.Errorf("%s and %s run different modules", f.head.Address, head.Address), `Run "meridian upgrade --class" with the latest code and no --migrate, which a revived class takes before its resume too. Then export again.`)
 	}
 	if err := f.skipTo(head.Address); err != nil {
 		return err

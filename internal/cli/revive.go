@@ -259,7 +259,7 @@ func (v *revival) confirm(ctx context.Context, m *backup.Manifest, catalog backu
 			upgraded = append(upgraded, fmt.Sprintf("%s, from module %x to %x", name, s.Module, old))
 		} else if found && lastUpgrade[s.Id] > 0 && m.Version == 0 {
 			undated = append(undated, name)
-		} else if lastUpgrade[s.Id] > m.Version {
+		} else if (found || estate.Partial()) && lastUpgrade[s.Id] > m.Version { // one that begins empty has its latest code and form
 			upgraded = append(upgraded, name+", which keeps its module, but loses any migration since")
 		}
 		return nil
@@ -361,7 +361,7 @@ func (v *revival) resume(ctx context.Context, addresses []string) error {
 		return err
 	}
 	for _, address := range addresses {
-		if !slices.ContainsFunc(services, func(s *apiv1.Service) bool { return s.Address == address }) {
+		if !slices.ContainsFunc(services, func(s *apiv1.Service) bool { return s.Address == address || isPartitionOf(s, address) }) {
 			return fmt.Errorf("nothing was resumed: %q was not revived from group %d", address, v.group)
 		}
 	}

@@ -81,7 +81,7 @@ what moves: see docs/classes.md.`,
 
 func upgradeCommand() *cobra.Command {
 	var addresses []string
-	var class, migration, again string
+	var class, migration, again, lacking string
 	cmd := &cobra.Command{
 		Use:   "upgrade MODULE {--address A | --class NAME}",
 		Short: "Give a service or a class new code, and keep its state",
@@ -89,8 +89,8 @@ func upgradeCommand() *cobra.Command {
 a Go package's folder, or the hash of a module that the grid has.
 
 With --migrate, that migration of the new code runs first. If it fails, nothing is changed.
-A service that already has this code, and has run this migration since it got that, doesn't
-run it again. So the command can be repeated after a timeout.
+A service runs a migration once, whatever code brings it. So the command can be repeated
+after a timeout.
 
 A class is upgraded partition by partition. If that stops halfway, run the command again.
 Each of its instances runs the migration before its next message.`,
@@ -105,6 +105,9 @@ Each of its instances runs the migration before its next message.`,
 			if again != "" && migration == "" {
 				return misuse(r.cmd, errors.New("--again needs --migrate"))
 			}
+			if lacking != "" && (class == "" || lacking != lackingRun && lacking != lackingSpare) {
+				return misuse(r.cmd, fmt.Errorf("--lacking needs --class, and is %s or %s", lackingRun, lackingSpare))
+			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err
@@ -115,7 +118,7 @@ Each of its instances runs the migration before its next message.`,
 				}
 			}
 			if r.cmd.Flags().Changed("class") {
-				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again})
+				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again}, lacking)
 			}
 			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration, Again: again})
@@ -138,6 +141,7 @@ Each of its instances runs the migration before its next message.`,
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the service's address; several are upgraded one by one")
 	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
 	cmd.Flags().StringVar(&again, "again", "", "run the migration once more, and only once for this `label`")
+	cmd.Flags().StringVar(&lacking, "lacking", "", "only if asked: `run` or spare the migrations that some of a class's partitions lack")
 	cmd.Flags().StringVar(&class, "class", "", "upgrade the class with this `name`")
 	cmd.MarkFlagsOneRequired("address", "class")
 	cmd.MarkFlagsMutuallyExclusive("address", "class")

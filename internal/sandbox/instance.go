@@ -179,6 +179,11 @@ func lacksHandler(m *Message, err error) bool {
 	return rejected && !m.Kind.isAnswered() && (reason == "unknown method" || string(reason) == readable(append([]byte("unknown method "), m.Method...)))
 }
 
+// LacksMethod reports whether a run has ended with the words by which the ABI has a guest say that it doesn't know the method.
+func LacksMethod(m *Message, err error) bool {
+	return err != nil && (strings.HasSuffix(err.Error(), "unknown method") || strings.HasSuffix(err.Error(), readable(append([]byte("unknown method "), m.Method...))))
+}
+
 // enter calls an export with p.args, and says why the run must be discarded, if it must.
 func (p *instance) enter(export string) error {
 	h := p.runner.call(export)

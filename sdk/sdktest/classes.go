@@ -14,7 +14,8 @@ import (
 type class struct {
 	sdk.Service
 	access
-	migrations []string
+	inForce []string            // its migrations, in order
+	earlier map[string][]string // those that were in force with each code that it has had: see codeOf
 }
 
 var (
@@ -23,14 +24,16 @@ var (
 )
 
 // DeployClass makes every address NAME@KEY an instance of a service. If the class exists, this upgrades it and keeps its state.
+// Code that it has had before brings back the migrations that were in force with that.
 func (g *Grid) DeployClass(name string, s sdk.Service) {
 	if !className.MatchString(name) || g.services[name] != nil {
 		panic(fmt.Sprintf("sdktest: %q is taken, or is not a class's name: use up to 120 letters, digits and . _ - :", name))
 	}
 	if g.classes[name] == nil {
-		g.classes[name] = &class{access: access{tenant: g.tenantOf(name)}}
+		g.classes[name] = &class{access: access{tenant: g.tenantOf(name)}, earlier: map[string][]string{}}
 	}
-	g.classes[name].Service = s
+	g.classes[name].switchTo(s)
+	g.classes[name].remember()
 }
 
 // Instances returns the keys of a class's instances that have stored or published something, in order.
@@ -59,43 +62,6 @@ func (g *Grid) find(address string) *service {
 	return g.services[address]
 }
 
-func (g *Grid) migrateClass(c *class, to sdk.Service, migration string) (err error) {
-	before, instances := *c, g.instancesOf(c)
-	if c.Service = to; !slices.Contains(c.migrations, migration) {
-		c.migrations = append(c.migrations, migration)
-	}
-	if len(instances) == 0 {
-		return nil
-	}
-	if err = g.atomically(instances[0], caller{}, nil, func(*handling, *sdk.Context) error { return nil }); err != nil {
-		*c = before
-	}
-	return err
-}
-
-// migrate runs the migrations that an instance has missed.
-func (h *handling) migrate() error {
-	c, g := h.service.class, h.grid
-	if c == nil {
-		return nil
-	}
-	from, answer := h.caller, h.answer
-	defer func() { h.caller, h.answer, h.migrated = from, answer, len(c.migrations) }()
-	h.caller, h.answer = caller{}, nil
-	for h.service.exists() && h.migrated < len(c.migrations) {
-		name := c.migrations[h.migrated]
-		h.migrated++
-		err := unknown(name)
-		if run := c.Migrations[name]; run != nil {
-			err = run(sdk.NewContext(h, h.service.address, "", g.now, ^g.serial))
-		}
-		if err != nil {
-			return fmt.Errorf("the migration %q of %s failed: %w", name, h.service.address, err)
-		}
-	}
-	return nil
-}
-
 func (h *handling) Destroy() {
 	if h.service.class == nil {
 		h.trap("only an instance of a class can destroy itself")
@@ -104,10 +70,8 @@ func (h *handling) Destroy() {
 	clear(h.topics)
 	clear(h.timers)
 	h.doomed = slices.Sorted(maps.Keys(h.deferred))
-	h.incarnation, h.migrated = h.incarnation+1, len(h.service.class.migrations)
+	h.incarnation, h.migrated = h.incarnation+1, h.service.class.inForce
 }
-
-func (h *handling) destroyed() bool { return h.incarnation != h.service.incarnation }
 
 // endDestroyedTickets ends the replies that an instance had deferred before it was destroyed, and that the handler has not given since.
 func (h *handling) endDestroyedTickets() {

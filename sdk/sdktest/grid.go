@@ -61,8 +61,8 @@ type state struct {
 	timers      map[string]timer
 	deferred    map[uint64]deferredCall
 	unanswered  int
-	migrated    int // of its class's migrations
-	incarnation int // how often it has been destroyed
+	migrated    []string // the migrations that it has run, or was born with
+	incarnation int      // how often it has been destroyed
 }
 
 type deferredCall struct {

@@ -34,6 +34,14 @@ var (
 	errPanic = fmt.Errorf("%w", errTrap) // a trap that has the service's own words
 )
 
+// handle runs a message's handler, after the migrations that an instance has missed.
+func (g *Grid) handle(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) error {
+	if err := g.wake(s); err != nil {
+		return err
+	}
+	return g.atomically(s, from, a, handler)
+}
+
 // atomically runs a handler, and keeps its effects only if it succeeds.
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
 	g.serial++
@@ -47,11 +55,10 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 			err = fmt.Errorf("%w: %s", errPanic, reason(fmt.Sprint("panic: ", r)))
 		}
 	}()
-	run := func() {
-		if err = h.migrate(); err == nil {
-			err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial))
-		}
+	if s.class != nil && !s.exists() {
+		h.migrated = s.class.inForce
 	}
+	run := func() { err = handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)) }
 	if g.onItsClock(run); err != nil || h.stoppedBy != nil {
 		return err
 	}
@@ -68,7 +75,7 @@ func clone(b []byte) []byte { return append([]byte{}, b...) }
 func unknown(method string) error { return errors.New("unknown method " + method) }
 
 func (g *Grid) runCall(s *service, from caller, method string, body []byte, a answer) {
-	err := g.atomically(s, from, a, func(h *handling, c *sdk.Context) error {
+	err := g.handle(s, from, a, func(h *handling, c *sdk.Context) error {
 		if s.Calls[method] == nil {
 			return unknown(method)
 		}
@@ -96,8 +103,9 @@ func rejection(err error, s *service, from caller) string {
 }
 
 func (g *Grid) runOutcome(s *service, callee caller, method string, o sdk.Outcome, response sdk.Response) {
-	g.noteFailure(s, method, g.atomically(s, callee, nil, func(h *handling, c *sdk.Context) error {
-		if h.destroyed() { // by a migration
+	incarnation := s.incarnation
+	g.noteFailure(s, method, g.handle(s, callee, nil, func(h *handling, c *sdk.Context) error {
+		if h.incarnation != incarnation { // a migration has destroyed it
 			return nil
 		} else if s.Outcomes[method] == nil {
 			return unknown(method)
@@ -109,12 +117,16 @@ func (g *Grid) runOutcome(s *service, callee caller, method string, o sdk.Outcom
 
 func (g *Grid) runTimer(s *service, name string) {
 	t := s.timers[name]
+	if s.nextMigration() != "" { // which may cancel or replace the timer. Otherwise that is still due afterwards
+		if err := g.wake(s); err != nil {
+			delete(s.timers, name)
+			g.noteFailure(s, t.method, err)
+		}
+		return
+	}
 	delete(s.timers, name)
 	s.noteFiring(t, g.now)
 	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-		if _, replaced := h.timers[name]; replaced || slices.Contains(h.cancelled, name) || h.destroyed() { // by a migration
-			return nil
-		}
 		if h.fired = &t; s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
@@ -130,8 +142,8 @@ func (g *Grid) endDeferred(s *service, ticket uint64) {
 	call.at = math.MaxInt64
 	s.deferred[ticket] = call
 	s.noteFiring(fired, g.now)
-	err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-		if _, open := h.deferred[ticket]; !open || h.destroyed() { // by a migration
+	err := g.handle(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+		if _, open := h.deferred[ticket]; !open { // a migration has ended it
 			return nil
 		}
 		if h.fired = &fired; s.Timeouts[call.method] == nil {

@@ -20,7 +20,7 @@ func (c Client) Query(address, method, body string) (reply string, err error) {
 	if len(method) > maxMethod || len(body) > maxBody {
 		return "", sdk.ErrTooLarge
 	}
-	err = g.atomically(s, c.caller, nil, func(*handling, *sdk.Context) error { return nil }) // an instance migrates first
+	err = g.wake(s)
 	if err == nil {
 		err = g.atomically(s, c.caller, nil, func(h *handling, _ *sdk.Context) error {
 			if s.Queries[method] == nil {

@@ -3,6 +3,7 @@ package sdktest
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian/sdk"
@@ -30,12 +31,12 @@ func (g *Grid) OpenTickets() (open []OpenTicket) {
 	return open
 }
 
-// Abandon does what "meridian abandon" does. It ends a service's tickets that have no timeout and are at least so old, and
+// Abandon does what "meridian abandon" does. It ends a service's or a class's tickets that have no timeout and are at least so old, and
 // returns their number. Their callers get NoReply, and all that follows from that is run.
 func (g *Grid) Abandon(address string, olderThan time.Duration) (ended int) {
 	for _, t := range g.OpenTickets() {
-		if t.Address == address && !t.HasTimeout && t.Age >= olderThan {
-			deferred := g.services[address].deferred
+		if class, _, _ := strings.Cut(t.Address, "@"); (t.Address == address || class == address) && !t.HasTimeout && t.Age >= olderThan {
+			deferred := g.services[t.Address].deferred
 			call := deferred[uint64(t.Ticket)]
 			g.queue = append(g.queue, func() { call.answer(sdk.NoReply, []byte{}) })
 			delete(deferred, uint64(t.Ticket))

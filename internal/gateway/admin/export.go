@@ -69,7 +69,11 @@ func (e *export) send(ctx context.Context, address string, source exportSource, 
 		e.note(ctx, "export", e.noted)
 		e.begun = true
 	}
-	if err := e.out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant, Class: source.class}}}); err != nil {
+	head := &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner, Tenant: source.tenant, Class: source.class}
+	if source.class == nil {
+		head.Migrated = page.Migrated
+	}
+	if err := e.out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: head}}); err != nil {
 		return err
 	}
 	var sum store.Sum

@@ -57,7 +57,7 @@ type Registry struct {
 	MaxAuditRecords Entries `default:"100000" draw:"1.."`
 	// StaleAfter is the age from which a memo or a record of one small account gives way to another's: see record.Ring.
 	StaleAfter Duration `default:"1h" draw:"1m.."`
-	// MaxMigrationRuns is how many migrations a service is remembered to have run with its present module.
+	// MaxMigrationRuns is how many migrations a service is remembered to have run.
 	MaxMigrationRuns Count `default:"64" draw:"1.."`
 	// MaxTokens is how many tokens are listed. Half of the room is kept for revocations.
 	MaxTokens Count `default:"10000" draw:"2.."`

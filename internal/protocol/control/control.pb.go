@@ -124,7 +124,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Progress_Stage int32
@@ -179,7 +179,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type LoadQuestion_Measure int32
@@ -231,7 +231,7 @@ func (x LoadQuestion_Measure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadQuestion_Measure.Descriptor instead.
 func (LoadQuestion_Measure) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -411,6 +411,7 @@ type Message struct {
 	//	*Message_QuotaUse
 	//	*Message_Migrate
 	//	*Message_Migrated
+	//	*Message_WithdrawMigration
 	//	*Message_Slowdown
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -751,6 +752,15 @@ func (x *Message) GetMigrated() *Migrated {
 	return nil
 }
 
+func (x *Message) GetWithdrawMigration() *WithdrawMigration {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_WithdrawMigration); ok {
+			return x.WithdrawMigration
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetSlowdown() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Slowdown); ok {
@@ -896,6 +906,10 @@ type Message_Migrated struct {
 	Migrated *Migrated `protobuf:"bytes,421,opt,name=migrated,proto3,oneof"`
 }
 
+type Message_WithdrawMigration struct {
+	WithdrawMigration *WithdrawMigration `protobuf:"bytes,422,opt,name=withdraw_migration,json=withdrawMigration,proto3,oneof"`
+}
+
 type Message_Slowdown struct {
 	Slowdown uint32 `protobuf:"varint,490,opt,name=slowdown,proto3,oneof"` // to the registry: see Observations
 }
@@ -965,6 +979,8 @@ func (*Message_QuotaUse) isMessage_Kind() {}
 func (*Message_Migrate) isMessage_Kind() {}
 
 func (*Message_Migrated) isMessage_Kind() {}
+
+func (*Message_WithdrawMigration) isMessage_Kind() {}
 
 func (*Message_Slowdown) isMessage_Kind() {}
 
@@ -1162,20 +1178,23 @@ func (x *Rows) GetRows() []*Row {
 }
 
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Owner         uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of the code; only the owner needs it
-	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Importing     bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`    // a new service takes no calls but $import until $open
-	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`              // the move that this row commits
-	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`    // how often it has been revived from a backup
-	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`          // unset if it has no tenant, and is open to none
-	Owners        []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"` // all groups that have had it, once it has moved
-	Deed          []byte                 `protobuf:"bytes,371,opt,name=deed,proto3" json:"deed,omitempty"`             // for a new owner: see Deed
-	Class         *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`           // only in the row of a class's first partition
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Service   uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Owner     uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch     uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Module    []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of the code; only the owner needs it
+	Deleted   bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Importing bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`    // a new service takes no calls but $import until $open
+	Move      uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`              // the move that this row commits
+	Revivals  uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`    // how often it has been revived from a backup
+	Access    *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`          // unset if it has no tenant, and is open to none
+	Owners    []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"` // all groups that have had it, once it has moved
+	Deed      []byte                 `protobuf:"bytes,371,opt,name=deed,proto3" json:"deed,omitempty"`             // for a new owner: see Deed
+	Class     *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`           // only in the row of a class's first partition
+	// For the owner. In the row of a partition's upgrade: those that go with the module.
+	// In that of an import or a revival: those that the service counts as having run, unless a backup has its data.
+	InForce       *InForce `protobuf:"bytes,420,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1320,58 @@ func (x *Row) GetClass() *v1.Class {
 	return nil
 }
 
+func (x *Row) GetInForce() *InForce {
+	if x != nil {
+		return x.InForce
+	}
+	return nil
+}
+
+// InForce has migrations in the order in which they run.
+type InForce struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Migrations    []*v1.ClassMigration   `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InForce) Reset() {
+	*x = InForce{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InForce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InForce) ProtoMessage() {}
+
+func (x *InForce) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InForce.ProtoReflect.Descriptor instead.
+func (*InForce) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InForce) GetMigrations() []*v1.ClassMigration {
+	if x != nil {
+		return x.Migrations
+	}
+	return nil
+}
+
 // Owners has a group begin to check who speaks for a service: see host/deeds.go.
 type Owners struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +1384,7 @@ type Owners struct {
 
 func (x *Owners) Reset() {
 	*x = Owners{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1396,7 @@ func (x *Owners) String() string {
 func (*Owners) ProtoMessage() {}
 
 func (x *Owners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[5]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1409,7 @@ func (x *Owners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owners.ProtoReflect.Descriptor instead.
 func (*Owners) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Owners) GetRows() []*Row {
@@ -1373,7 +1444,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1456,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[6]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1469,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Succession) GetKey() []byte {
@@ -1427,7 +1498,7 @@ type Deed struct {
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1510,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[7]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1523,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Deed) GetService() uint32 {
@@ -1489,7 +1560,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1572,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[8]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1585,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Access) GetTenant() string {
@@ -1559,7 +1630,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1642,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[9]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1655,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quota) GetTenant() string {
@@ -1634,7 +1705,7 @@ type QuotaUse struct {
 
 func (x *QuotaUse) Reset() {
 	*x = QuotaUse{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1717,7 @@ func (x *QuotaUse) String() string {
 func (*QuotaUse) ProtoMessage() {}
 
 func (x *QuotaUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[10]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1730,7 @@ func (x *QuotaUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
 func (*QuotaUse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuotaUse) GetTenant() string {
@@ -1699,7 +1770,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1782,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[11]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1795,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TenantRecord) GetQuota() *Quota {
@@ -1789,7 +1860,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1872,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[12]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1885,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retire) GetGroup() uint32 {
@@ -1857,7 +1928,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1940,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[13]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1953,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flush) GetAsker() uint32 {
@@ -1911,7 +1982,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1994,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[14]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2007,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Module) GetHash() []byte {
@@ -1962,15 +2033,16 @@ type Migrate struct {
 	Method         string                 `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
 	DeleteIf       *v1.Exported           `protobuf:"bytes,5,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`                    // in place of the last two: delete the service, if it is as it was exported
 	Run            uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`                                            // names the method and its label
-	UnlessRecorded bool                   `protobuf:"varint,7,opt,name=unless_recorded,json=unlessRecorded,proto3" json:"unless_recorded,omitempty"` // don't run it if the service's own record has that run
+	UnlessRecorded bool                   `protobuf:"varint,7,opt,name=unless_recorded,json=unlessRecorded,proto3" json:"unless_recorded,omitempty"` // always true. Without it, an owner of format 27 doesn't look at the service's own record
 	Missed         []*v1.ClassMigration   `protobuf:"bytes,8,rep,name=missed,proto3" json:"missed,omitempty"`                                        // see v1.UpgradeRequest. With these the method may be empty
+	InForce        *InForce               `protobuf:"bytes,9,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`                       // for a partition, unless the registry doesn't know its class's history
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2054,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[15]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2067,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Migrate) GetService() uint32 {
@@ -2054,6 +2126,58 @@ func (x *Migrate) GetMissed() []*v1.ClassMigration {
 	return nil
 }
 
+func (x *Migrate) GetInForce() *InForce {
+	if x != nil {
+		return x.InForce
+	}
+	return nil
+}
+
+// WithdrawMigration has the owner refuse a Migrate, unless that has run.
+type WithdrawMigration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawMigration) Reset() {
+	*x = WithdrawMigration{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawMigration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawMigration) ProtoMessage() {}
+
+func (x *WithdrawMigration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawMigration.ProtoReflect.Descriptor instead.
+func (*WithdrawMigration) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WithdrawMigration) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
 type Migrated struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2067,7 +2191,7 @@ type Migrated struct {
 
 func (x *Migrated) Reset() {
 	*x = Migrated{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2203,7 @@ func (x *Migrated) String() string {
 func (*Migrated) ProtoMessage() {}
 
 func (x *Migrated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[16]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2216,7 @@ func (x *Migrated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrated.ProtoReflect.Descriptor instead.
 func (*Migrated) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Migrated) GetService() uint32 {
@@ -2140,7 +2264,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2276,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[17]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2289,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -2185,7 +2309,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2321,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[18]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2334,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -2231,7 +2355,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2367,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[19]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2380,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -2286,7 +2410,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2422,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[20]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2435,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -2360,7 +2484,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2496,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[21]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2509,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -2427,7 +2551,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2563,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[22]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2576,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Expect) GetModule() []byte {
@@ -2542,7 +2666,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2678,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[23]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2691,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -2623,7 +2747,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2759,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[24]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2772,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -2677,7 +2801,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2813,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[25]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2826,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -2745,7 +2869,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2881,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[26]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2894,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -2848,7 +2972,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2984,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[27]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2997,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -2910,7 +3034,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3046,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[28]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3059,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -2977,7 +3101,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3113,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[29]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3126,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -3037,7 +3161,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3173,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[30]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3186,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -3096,7 +3220,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3232,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[31]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3245,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -3148,7 +3272,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3284,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[32]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3297,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -3200,7 +3324,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3336,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[33]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3349,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -3246,7 +3370,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3382,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[34]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3395,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -3303,7 +3427,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3439,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[35]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3452,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -3433,7 +3557,7 @@ type Observations struct {
 
 func (x *Observations) Reset() {
 	*x = Observations{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3569,7 @@ func (x *Observations) String() string {
 func (*Observations) ProtoMessage() {}
 
 func (x *Observations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[36]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3582,7 @@ func (x *Observations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observations.ProtoReflect.Descriptor instead.
 func (*Observations) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Observations) GetCut() uint64 {
@@ -3689,7 +3813,7 @@ type QueryUse struct {
 
 func (x *QueryUse) Reset() {
 	*x = QueryUse{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3825,7 @@ func (x *QueryUse) String() string {
 func (*QueryUse) ProtoMessage() {}
 
 func (x *QueryUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[37]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3838,7 @@ func (x *QueryUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryUse.ProtoReflect.Descriptor instead.
 func (*QueryUse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QueryUse) GetTenant() string {
@@ -3745,7 +3869,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3881,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[38]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3894,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -3814,7 +3938,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3950,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[39]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3963,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -3927,7 +4051,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4063,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[40]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4076,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaStatus) GetRoomPercent() uint32 {
@@ -4243,7 +4367,7 @@ type Delay struct {
 
 func (x *Delay) Reset() {
 	*x = Delay{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4379,7 @@ func (x *Delay) String() string {
 func (*Delay) ProtoMessage() {}
 
 func (x *Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[41]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4392,7 @@ func (x *Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delay.ProtoReflect.Descriptor instead.
 func (*Delay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Delay) GetCpuNanos() int64 {
@@ -4327,7 +4451,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4463,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[42]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4476,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4409,7 +4533,7 @@ type SlowReplica struct {
 
 func (x *SlowReplica) Reset() {
 	*x = SlowReplica{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4545,7 @@ func (x *SlowReplica) String() string {
 func (*SlowReplica) ProtoMessage() {}
 
 func (x *SlowReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[43]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4558,7 @@ func (x *SlowReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowReplica.ProtoReflect.Descriptor instead.
 func (*SlowReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SlowReplica) GetReplica() uint32 {
@@ -4476,7 +4600,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4612,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[44]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4625,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -4531,7 +4655,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4667,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[45]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4680,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -4609,7 +4733,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4745,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[46]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4758,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -4948,7 +5072,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5084,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[47]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5097,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Asker) GetAccount() string {
@@ -5007,7 +5131,7 @@ type EraQuestion struct {
 
 func (x *EraQuestion) Reset() {
 	*x = EraQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5143,7 @@ func (x *EraQuestion) String() string {
 func (*EraQuestion) ProtoMessage() {}
 
 func (x *EraQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[48]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5156,7 @@ func (x *EraQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraQuestion.ProtoReflect.Descriptor instead.
 func (*EraQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EraQuestion) GetServices() []uint32 {
@@ -5054,7 +5178,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5190,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[49]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5203,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Eras) GetEras() []uint64 {
@@ -5114,7 +5238,7 @@ type FateQuestion struct {
 
 func (x *FateQuestion) Reset() {
 	*x = FateQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5250,7 @@ func (x *FateQuestion) String() string {
 func (*FateQuestion) ProtoMessage() {}
 
 func (x *FateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[50]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5263,7 @@ func (x *FateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion.ProtoReflect.Descriptor instead.
 func (*FateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FateQuestion) GetService() uint32 {
@@ -5166,7 +5290,7 @@ type InspectQuestion struct {
 
 func (x *InspectQuestion) Reset() {
 	*x = InspectQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5302,7 @@ func (x *InspectQuestion) String() string {
 func (*InspectQuestion) ProtoMessage() {}
 
 func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[51]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5315,7 @@ func (x *InspectQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectQuestion.ProtoReflect.Descriptor instead.
 func (*InspectQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InspectQuestion) GetService() uint32 {
@@ -5220,7 +5344,7 @@ type LogQuestion struct {
 
 func (x *LogQuestion) Reset() {
 	*x = LogQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5232,7 +5356,7 @@ func (x *LogQuestion) String() string {
 func (*LogQuestion) ProtoMessage() {}
 
 func (x *LogQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[52]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5369,7 @@ func (x *LogQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuestion.ProtoReflect.Descriptor instead.
 func (*LogQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogQuestion) GetService() uint32 {
@@ -5281,7 +5405,7 @@ type LogPage struct {
 
 func (x *LogPage) Reset() {
 	*x = LogPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5417,7 @@ func (x *LogPage) String() string {
 func (*LogPage) ProtoMessage() {}
 
 func (x *LogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[53]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5430,7 @@ func (x *LogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
 func (*LogPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LogPage) GetRecords() [][]byte {
@@ -5357,7 +5481,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5369,7 +5493,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[54]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5506,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LogRecord) GetTime() int64 {
@@ -5471,7 +5595,7 @@ type UsageQuestion struct {
 
 func (x *UsageQuestion) Reset() {
 	*x = UsageQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5607,7 @@ func (x *UsageQuestion) String() string {
 func (*UsageQuestion) ProtoMessage() {}
 
 func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[55]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5620,7 @@ func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
 func (*UsageQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UsageQuestion) GetTenant() string {
@@ -5518,7 +5642,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5530,7 +5654,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[56]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5543,7 +5667,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -5581,7 +5705,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5593,7 +5717,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[57]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5606,7 +5730,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{57}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ServiceUsage) GetAddress() string {
@@ -5660,7 +5784,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5672,7 +5796,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[58]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5685,7 +5809,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{58}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -5708,7 +5832,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5844,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[59]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5857,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{59}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -5774,7 +5898,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5786,7 +5910,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[60]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5799,7 +5923,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{60}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -5826,7 +5950,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5962,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[61]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5975,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{61}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -5879,7 +6003,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +6015,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[62]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5904,7 +6028,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{62}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HandOver) GetTerm() uint64 {
@@ -5935,7 +6059,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6071,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[63]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6084,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{63}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -6020,7 +6144,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6156,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[64]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6169,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{64}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -6094,7 +6218,7 @@ type MarksQuestion struct {
 
 func (x *MarksQuestion) Reset() {
 	*x = MarksQuestion{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6230,7 @@ func (x *MarksQuestion) String() string {
 func (*MarksQuestion) ProtoMessage() {}
 
 func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[65]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6243,7 @@ func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarksQuestion.ProtoReflect.Descriptor instead.
 func (*MarksQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{65}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MarksQuestion) GetServices() []uint32 {
@@ -6146,7 +6270,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6158,7 +6282,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[66]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6171,7 +6295,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{66}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Marks) GetSpaces() []uint64 {
@@ -6199,7 +6323,7 @@ type Standstill struct {
 
 func (x *Standstill) Reset() {
 	*x = Standstill{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6211,7 +6335,7 @@ func (x *Standstill) String() string {
 func (*Standstill) ProtoMessage() {}
 
 func (x *Standstill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[67]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6224,7 +6348,7 @@ func (x *Standstill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standstill.ProtoReflect.Descriptor instead.
 func (*Standstill) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{67}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Standstill) GetServices() []uint32 {
@@ -6268,7 +6392,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6280,7 +6404,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[68]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6293,7 +6417,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{68}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Report) GetError() string {
@@ -6434,7 +6558,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6446,7 +6570,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[69]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +6583,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{69}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *News) GetThrough() uint64 {
@@ -6517,7 +6641,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6529,7 +6653,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[70]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6542,7 +6666,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{70}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Health) GetQueries() uint64 {
@@ -6742,7 +6866,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6754,7 +6878,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[71]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6767,7 +6891,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{71}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6822,7 +6946,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6834,7 +6958,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[72]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6847,7 +6971,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{72}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -6876,7 +7000,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6888,7 +7012,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6901,7 +7025,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -6972,7 +7096,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6984,7 +7108,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6997,7 +7121,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -7223,7 +7347,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7235,7 +7359,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7248,7 +7372,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7293,7 +7417,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +7429,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +7442,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7375,7 +7499,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7387,7 +7511,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7400,7 +7524,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7479,7 +7603,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7491,7 +7615,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7504,7 +7628,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7547,7 +7671,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7559,7 +7683,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7572,7 +7696,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7609,7 +7733,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7621,7 +7745,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7634,7 +7758,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7677,7 +7801,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7689,7 +7813,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7702,7 +7826,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7738,7 +7862,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7750,7 +7874,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7763,7 +7887,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7801,7 +7925,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7813,7 +7937,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7826,7 +7950,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -7889,7 +8013,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7901,7 +8025,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7914,7 +8038,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -8039,16 +8163,17 @@ type ExportPage struct {
 	// Only in the first page:
 	Importing bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"` // the service has only part of its state, so there are no pairs
 	// What the service has besides its pairs.
-	Timers        uint32 `protobuf:"varint,7,opt,name=timers,proto3" json:"timers,omitempty"`
-	Calls         uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`     // whose outcomes it has yet to handle
-	Replies       uint32 `protobuf:"varint,9,opt,name=replies,proto3" json:"replies,omitempty"` // that it has put off
+	Timers        uint32   `protobuf:"varint,7,opt,name=timers,proto3" json:"timers,omitempty"`
+	Calls         uint32   `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`                 // whose outcomes it has yet to handle
+	Replies       uint32   `protobuf:"varint,9,opt,name=replies,proto3" json:"replies,omitempty"`             // that it has put off
+	Migrated      []uint64 `protobuf:"fixed64,420,rep,packed,name=migrated,proto3" json:"migrated,omitempty"` // see v1.ExportHead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8060,7 +8185,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8073,7 +8198,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -8139,6 +8264,13 @@ func (x *ExportPage) GetReplies() uint32 {
 	return 0
 }
 
+func (x *ExportPage) GetMigrated() []uint64 {
+	if x != nil {
+		return x.Migrated
+	}
+	return nil
+}
+
 type FateQuestion_Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Caller        []byte                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -8152,7 +8284,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8164,7 +8296,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8177,7 +8309,7 @@ func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateQuestion_Call.ProtoReflect.Descriptor instead.
 func (*FateQuestion_Call) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *FateQuestion_Call) GetCaller() []byte {
@@ -8226,7 +8358,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8238,7 +8370,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8251,7 +8383,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8279,7 +8411,7 @@ var File_internal_protocol_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\xbf\r\n" +
+	"'internal/protocol/control/control.proto\x12\x10meridian.control\x1a\x14api/v1/backups.proto\x1a\x12api/v1/debug.proto\x1a\x13api/v1/groups.proto\x1a\x15api/v1/services.proto\"\x96\x0e\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -8316,7 +8448,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
 	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUse\x126\n" +
 	"\amigrate\x18\xa4\x03 \x01(\v2\x19.meridian.control.MigrateH\x00R\amigrate\x129\n" +
-	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigrated\x12\x1d\n" +
+	"\bmigrated\x18\xa5\x03 \x01(\v2\x1a.meridian.control.MigratedH\x00R\bmigrated\x12U\n" +
+	"\x12withdraw_migration\x18\xa6\x03 \x01(\v2#.meridian.control.WithdrawMigrationH\x00R\x11withdrawMigration\x12\x1d\n" +
 	"\bslowdown\x18\xea\x03 \x01(\rH\x00R\bslowdownB\x06\n" +
 	"\x04kindJ\x06\b\x90\x03\x10\x91\x03\"\x99\x01\n" +
 	"\x06Losses\x12\x1d\n" +
@@ -8332,7 +8465,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\rR\bservices\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xf1\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xa8\x03\n" +
 	"\x03Row\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -8346,7 +8479,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\x12\x17\n" +
 	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
 	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\x12)\n" +
-	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\"\x85\x01\n" +
+	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x125\n" +
+	"\bin_force\x18\xa4\x03 \x01(\v2\x19.meridian.control.InForceR\ainForce\"F\n" +
+	"\aInForce\x12;\n" +
+	"\n" +
+	"migrations\x18\x01 \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
+	"migrations\"\x85\x01\n" +
 	"\x06Owners\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12>\n" +
@@ -8394,7 +8532,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"\x8f\x02\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\"\xc5\x02\n" +
 	"\aMigrate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -8403,7 +8541,10 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tdelete_if\x18\x05 \x01(\v2\x15.meridian.v1.ExportedR\bdeleteIf\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12'\n" +
 	"\x0funless_recorded\x18\a \x01(\bR\x0eunlessRecorded\x123\n" +
-	"\x06missed\x18\b \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\"\xa2\x01\n" +
+	"\x06missed\x18\b \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\x124\n" +
+	"\bin_force\x18\t \x01(\v2\x19.meridian.control.InForceR\ainForce\"-\n" +
+	"\x11WithdrawMigration\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\"\xa2\x01\n" +
 	"\bMigrated\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -8997,7 +9138,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x96\x05 \x01(\x03R\rreceivedBytes\x12\x13\n" +
 	"\x04fuel\x18\xc0\x02 \x01(\x03R\x04fuel\x12\x15\n" +
 	"\x05calls\x18\xc1\x02 \x01(\x03R\x05calls\x128\n" +
-	"\tinstances\x18\x9e\x05 \x03(\v2\x19.meridian.v1.InstanceLoadR\tinstances\"\xe2\x01\n" +
+	"\tinstances\x18\x9e\x05 \x03(\v2\x19.meridian.v1.InstanceLoadR\tinstances\"\xff\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
@@ -9008,7 +9149,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\timporting\x18\x06 \x01(\bR\timporting\x12\x16\n" +
 	"\x06timers\x18\a \x01(\rR\x06timers\x12\x14\n" +
 	"\x05calls\x18\b \x01(\rR\x05calls\x12\x18\n" +
-	"\areplies\x18\t \x01(\rR\areplies*J\n" +
+	"\areplies\x18\t \x01(\rR\areplies\x12\x1b\n" +
+	"\bmigrated\x18\xa4\x03 \x03(\x06R\bmigrated*J\n" +
 	"\x04Fate\x12\x0f\n" +
 	"\vFATE_UNSURE\x10\x00\x12\x11\n" +
 	"\rFATE_SHUT_OUT\x10\x01\x12\x10\n" +
@@ -9028,7 +9170,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -9041,217 +9183,223 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Loss)(nil),                   // 8: meridian.control.Loss
 	(*Rows)(nil),                   // 9: meridian.control.Rows
 	(*Row)(nil),                    // 10: meridian.control.Row
-	(*Owners)(nil),                 // 11: meridian.control.Owners
-	(*Succession)(nil),             // 12: meridian.control.Succession
-	(*Deed)(nil),                   // 13: meridian.control.Deed
-	(*Access)(nil),                 // 14: meridian.control.Access
-	(*Quota)(nil),                  // 15: meridian.control.Quota
-	(*QuotaUse)(nil),               // 16: meridian.control.QuotaUse
-	(*TenantRecord)(nil),           // 17: meridian.control.TenantRecord
-	(*Retire)(nil),                 // 18: meridian.control.Retire
-	(*Flush)(nil),                  // 19: meridian.control.Flush
-	(*Module)(nil),                 // 20: meridian.control.Module
-	(*Migrate)(nil),                // 21: meridian.control.Migrate
-	(*Migrated)(nil),               // 22: meridian.control.Migrated
-	(*ModuleReady)(nil),            // 23: meridian.control.ModuleReady
-	(*DropModule)(nil),             // 24: meridian.control.DropModule
-	(*ModuleGone)(nil),             // 25: meridian.control.ModuleGone
-	(*Begin)(nil),                  // 26: meridian.control.Begin
-	(*Begun)(nil),                  // 27: meridian.control.Begun
-	(*Expect)(nil),                 // 28: meridian.control.Expect
-	(*Pace)(nil),                   // 29: meridian.control.Pace
-	(*Ready)(nil),                  // 30: meridian.control.Ready
-	(*Mirror)(nil),                 // 31: meridian.control.Mirror
-	(*Changes)(nil),                // 32: meridian.control.Changes
-	(*Held)(nil),                   // 33: meridian.control.Held
-	(*Seal)(nil),                   // 34: meridian.control.Seal
-	(*Prepared)(nil),               // 35: meridian.control.Prepared
-	(*Left)(nil),                   // 36: meridian.control.Left
-	(*Settled)(nil),                // 37: meridian.control.Settled
-	(*Release)(nil),                // 38: meridian.control.Release
-	(*Abort)(nil),                  // 39: meridian.control.Abort
-	(*Failed)(nil),                 // 40: meridian.control.Failed
-	(*Progress)(nil),               // 41: meridian.control.Progress
-	(*Observations)(nil),           // 42: meridian.control.Observations
-	(*QueryUse)(nil),               // 43: meridian.control.QueryUse
-	(*Overtime)(nil),               // 44: meridian.control.Overtime
-	(*DiskCredit)(nil),             // 45: meridian.control.DiskCredit
-	(*ReplicaStatus)(nil),          // 46: meridian.control.ReplicaStatus
-	(*Delay)(nil),                  // 47: meridian.control.Delay
-	(*Ping)(nil),                   // 48: meridian.control.Ping
-	(*SlowReplica)(nil),            // 49: meridian.control.SlowReplica
-	(*Squeeze)(nil),                // 50: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),            // 51: meridian.control.SpaceAdvice
-	(*Question)(nil),               // 52: meridian.control.Question
-	(*Asker)(nil),                  // 53: meridian.control.Asker
-	(*EraQuestion)(nil),            // 54: meridian.control.EraQuestion
-	(*Eras)(nil),                   // 55: meridian.control.Eras
-	(*FateQuestion)(nil),           // 56: meridian.control.FateQuestion
-	(*InspectQuestion)(nil),        // 57: meridian.control.InspectQuestion
-	(*LogQuestion)(nil),            // 58: meridian.control.LogQuestion
-	(*LogPage)(nil),                // 59: meridian.control.LogPage
-	(*LogRecord)(nil),              // 60: meridian.control.LogRecord
-	(*UsageQuestion)(nil),          // 61: meridian.control.UsageQuestion
-	(*TenantUsage)(nil),            // 62: meridian.control.TenantUsage
-	(*ServiceUsage)(nil),           // 63: meridian.control.ServiceUsage
-	(*Lives)(nil),                  // 64: meridian.control.Lives
-	(*TimelineQuestion)(nil),       // 65: meridian.control.TimelineQuestion
-	(*Timeline)(nil),               // 66: meridian.control.Timeline
-	(*Addresses)(nil),              // 67: meridian.control.Addresses
-	(*HandOver)(nil),               // 68: meridian.control.HandOver
-	(*LoadQuestion)(nil),           // 69: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),         // 70: meridian.control.ExportQuestion
-	(*MarksQuestion)(nil),          // 71: meridian.control.MarksQuestion
-	(*Marks)(nil),                  // 72: meridian.control.Marks
-	(*Standstill)(nil),             // 73: meridian.control.Standstill
-	(*Report)(nil),                 // 74: meridian.control.Report
-	(*News)(nil),                   // 75: meridian.control.News
-	(*Health)(nil),                 // 76: meridian.control.Health
-	(*Clock)(nil),                  // 77: meridian.control.Clock
-	(*GatewayClock)(nil),           // 78: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 79: meridian.control.Backlog
-	(*Load)(nil),                   // 80: meridian.control.Load
-	(*Leading)(nil),                // 81: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 82: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 83: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 84: meridian.control.LongWait
-	(*Pool)(nil),                   // 85: meridian.control.Pool
-	(*Refused)(nil),                // 86: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 87: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 88: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 89: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 90: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 91: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 92: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 93: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 94: meridian.v1.Class
-	(*v1.Exported)(nil),            // 95: meridian.v1.Exported
-	(*v1.ClassMigration)(nil),      // 96: meridian.v1.ClassMigration
-	(*v1.SnapshotRequest)(nil),     // 97: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 98: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 99: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 100: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 101: meridian.v1.InstanceLoad
+	(*InForce)(nil),                // 11: meridian.control.InForce
+	(*Owners)(nil),                 // 12: meridian.control.Owners
+	(*Succession)(nil),             // 13: meridian.control.Succession
+	(*Deed)(nil),                   // 14: meridian.control.Deed
+	(*Access)(nil),                 // 15: meridian.control.Access
+	(*Quota)(nil),                  // 16: meridian.control.Quota
+	(*QuotaUse)(nil),               // 17: meridian.control.QuotaUse
+	(*TenantRecord)(nil),           // 18: meridian.control.TenantRecord
+	(*Retire)(nil),                 // 19: meridian.control.Retire
+	(*Flush)(nil),                  // 20: meridian.control.Flush
+	(*Module)(nil),                 // 21: meridian.control.Module
+	(*Migrate)(nil),                // 22: meridian.control.Migrate
+	(*WithdrawMigration)(nil),      // 23: meridian.control.WithdrawMigration
+	(*Migrated)(nil),               // 24: meridian.control.Migrated
+	(*ModuleReady)(nil),            // 25: meridian.control.ModuleReady
+	(*DropModule)(nil),             // 26: meridian.control.DropModule
+	(*ModuleGone)(nil),             // 27: meridian.control.ModuleGone
+	(*Begin)(nil),                  // 28: meridian.control.Begin
+	(*Begun)(nil),                  // 29: meridian.control.Begun
+	(*Expect)(nil),                 // 30: meridian.control.Expect
+	(*Pace)(nil),                   // 31: meridian.control.Pace
+	(*Ready)(nil),                  // 32: meridian.control.Ready
+	(*Mirror)(nil),                 // 33: meridian.control.Mirror
+	(*Changes)(nil),                // 34: meridian.control.Changes
+	(*Held)(nil),                   // 35: meridian.control.Held
+	(*Seal)(nil),                   // 36: meridian.control.Seal
+	(*Prepared)(nil),               // 37: meridian.control.Prepared
+	(*Left)(nil),                   // 38: meridian.control.Left
+	(*Settled)(nil),                // 39: meridian.control.Settled
+	(*Release)(nil),                // 40: meridian.control.Release
+	(*Abort)(nil),                  // 41: meridian.control.Abort
+	(*Failed)(nil),                 // 42: meridian.control.Failed
+	(*Progress)(nil),               // 43: meridian.control.Progress
+	(*Observations)(nil),           // 44: meridian.control.Observations
+	(*QueryUse)(nil),               // 45: meridian.control.QueryUse
+	(*Overtime)(nil),               // 46: meridian.control.Overtime
+	(*DiskCredit)(nil),             // 47: meridian.control.DiskCredit
+	(*ReplicaStatus)(nil),          // 48: meridian.control.ReplicaStatus
+	(*Delay)(nil),                  // 49: meridian.control.Delay
+	(*Ping)(nil),                   // 50: meridian.control.Ping
+	(*SlowReplica)(nil),            // 51: meridian.control.SlowReplica
+	(*Squeeze)(nil),                // 52: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),            // 53: meridian.control.SpaceAdvice
+	(*Question)(nil),               // 54: meridian.control.Question
+	(*Asker)(nil),                  // 55: meridian.control.Asker
+	(*EraQuestion)(nil),            // 56: meridian.control.EraQuestion
+	(*Eras)(nil),                   // 57: meridian.control.Eras
+	(*FateQuestion)(nil),           // 58: meridian.control.FateQuestion
+	(*InspectQuestion)(nil),        // 59: meridian.control.InspectQuestion
+	(*LogQuestion)(nil),            // 60: meridian.control.LogQuestion
+	(*LogPage)(nil),                // 61: meridian.control.LogPage
+	(*LogRecord)(nil),              // 62: meridian.control.LogRecord
+	(*UsageQuestion)(nil),          // 63: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),            // 64: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),           // 65: meridian.control.ServiceUsage
+	(*Lives)(nil),                  // 66: meridian.control.Lives
+	(*TimelineQuestion)(nil),       // 67: meridian.control.TimelineQuestion
+	(*Timeline)(nil),               // 68: meridian.control.Timeline
+	(*Addresses)(nil),              // 69: meridian.control.Addresses
+	(*HandOver)(nil),               // 70: meridian.control.HandOver
+	(*LoadQuestion)(nil),           // 71: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),         // 72: meridian.control.ExportQuestion
+	(*MarksQuestion)(nil),          // 73: meridian.control.MarksQuestion
+	(*Marks)(nil),                  // 74: meridian.control.Marks
+	(*Standstill)(nil),             // 75: meridian.control.Standstill
+	(*Report)(nil),                 // 76: meridian.control.Report
+	(*News)(nil),                   // 77: meridian.control.News
+	(*Health)(nil),                 // 78: meridian.control.Health
+	(*Clock)(nil),                  // 79: meridian.control.Clock
+	(*GatewayClock)(nil),           // 80: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 81: meridian.control.Backlog
+	(*Load)(nil),                   // 82: meridian.control.Load
+	(*Leading)(nil),                // 83: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 84: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 85: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 86: meridian.control.LongWait
+	(*Pool)(nil),                   // 87: meridian.control.Pool
+	(*Refused)(nil),                // 88: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 89: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 90: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 91: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 92: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 93: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 94: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 95: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 96: meridian.v1.Class
+	(*v1.ClassMigration)(nil),      // 97: meridian.v1.ClassMigration
+	(*v1.Exported)(nil),            // 98: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 99: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 100: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 101: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 102: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 103: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	20,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	23,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	26,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	27,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	28,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	30,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	32,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	35,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	36,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	37,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	38,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	39,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	40,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	41,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	29,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	18,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	19,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	11,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
-	13,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
-	31,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	33,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
-	24,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	25,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	21,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	25,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	28,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	29,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	30,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	32,  // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	34,  // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	37,  // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	38,  // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	39,  // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	40,  // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	41,  // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	42,  // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	43,  // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	31,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	19,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	20,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	12,  // 18: meridian.control.Message.owners:type_name -> meridian.control.Owners
+	14,  // 19: meridian.control.Message.deed:type_name -> meridian.control.Deed
+	33,  // 20: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	35,  // 21: meridian.control.Message.held:type_name -> meridian.control.Held
+	26,  // 22: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	27,  // 23: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
 	7,   // 24: meridian.control.Message.losses:type_name -> meridian.control.Losses
-	15,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
-	16,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
-	21,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
-	22,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
-	8,   // 29: meridian.control.Losses.restore:type_name -> meridian.control.Loss
-	8,   // 30: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
-	10,  // 31: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	14,  // 32: meridian.control.Row.access:type_name -> meridian.control.Access
-	94,  // 33: meridian.control.Row.class:type_name -> meridian.v1.Class
-	10,  // 34: meridian.control.Owners.rows:type_name -> meridian.control.Row
-	12,  // 35: meridian.control.Owners.successions:type_name -> meridian.control.Succession
-	12,  // 36: meridian.control.Deed.successions:type_name -> meridian.control.Succession
-	15,  // 37: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	95,  // 38: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	96,  // 39: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
-	1,   // 40: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	34,  // 41: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	34,  // 42: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	34,  // 43: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	2,   // 44: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	41,  // 45: meridian.control.Observations.copying:type_name -> meridian.control.Progress
-	45,  // 46: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
-	44,  // 47: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
-	73,  // 48: meridian.control.Observations.standstills:type_name -> meridian.control.Standstill
-	43,  // 49: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
-	41,  // 50: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
-	45,  // 51: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
-	47,  // 52: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
-	48,  // 53: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
-	51,  // 54: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
-	50,  // 55: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
-	47,  // 56: meridian.control.Ping.answer:type_name -> meridian.control.Delay
-	67,  // 57: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	68,  // 58: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
-	69,  // 59: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	70,  // 60: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	71,  // 61: meridian.control.Question.marks:type_name -> meridian.control.MarksQuestion
-	97,  // 62: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
-	64,  // 63: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	65,  // 64: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	61,  // 65: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
-	58,  // 66: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
-	57,  // 67: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
-	56,  // 68: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
-	54,  // 69: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
-	53,  // 70: meridian.control.Question.asker:type_name -> meridian.control.Asker
-	10,  // 71: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	92,  // 72: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	98,  // 73: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
-	63,  // 74: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
-	3,   // 75: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
-	9,   // 76: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	76,  // 77: meridian.control.Report.health:type_name -> meridian.control.Health
-	80,  // 78: meridian.control.Report.load:type_name -> meridian.control.Load
-	91,  // 79: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	72,  // 80: meridian.control.Report.marks:type_name -> meridian.control.Marks
-	99,  // 81: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
-	66,  // 82: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	62,  // 83: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
-	59,  // 84: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	100, // 85: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
-	0,   // 86: meridian.control.Report.fates:type_name -> meridian.control.Fate
-	55,  // 87: meridian.control.Report.eras:type_name -> meridian.control.Eras
-	75,  // 88: meridian.control.Report.news:type_name -> meridian.control.News
-	79,  // 89: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	77,  // 90: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	78,  // 91: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	84,  // 92: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49,  // 93: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
-	49,  // 94: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	84,  // 95: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	77,  // 96: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	90,  // 97: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	89,  // 98: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	87,  // 99: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	88,  // 100: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	85,  // 101: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	85,  // 102: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	85,  // 103: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	86,  // 104: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	84,  // 105: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	83,  // 106: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	82,  // 107: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	81,  // 108: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 109: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	93,  // 110: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 111: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	101, // 112: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	16,  // 25: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	17,  // 26: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	22,  // 27: meridian.control.Message.migrate:type_name -> meridian.control.Migrate
+	24,  // 28: meridian.control.Message.migrated:type_name -> meridian.control.Migrated
+	23,  // 29: meridian.control.Message.withdraw_migration:type_name -> meridian.control.WithdrawMigration
+	8,   // 30: meridian.control.Losses.restore:type_name -> meridian.control.Loss
+	8,   // 31: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
+	10,  // 32: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	15,  // 33: meridian.control.Row.access:type_name -> meridian.control.Access
+	96,  // 34: meridian.control.Row.class:type_name -> meridian.v1.Class
+	11,  // 35: meridian.control.Row.in_force:type_name -> meridian.control.InForce
+	97,  // 36: meridian.control.InForce.migrations:type_name -> meridian.v1.ClassMigration
+	10,  // 37: meridian.control.Owners.rows:type_name -> meridian.control.Row
+	13,  // 38: meridian.control.Owners.successions:type_name -> meridian.control.Succession
+	13,  // 39: meridian.control.Deed.successions:type_name -> meridian.control.Succession
+	16,  // 40: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	98,  // 41: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	97,  // 42: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	11,  // 43: meridian.control.Migrate.in_force:type_name -> meridian.control.InForce
+	1,   // 44: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	36,  // 45: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	36,  // 46: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	36,  // 47: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	2,   // 48: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	43,  // 49: meridian.control.Observations.copying:type_name -> meridian.control.Progress
+	47,  // 50: meridian.control.Observations.disk:type_name -> meridian.control.DiskCredit
+	46,  // 51: meridian.control.Observations.overtime:type_name -> meridian.control.Overtime
+	75,  // 52: meridian.control.Observations.standstills:type_name -> meridian.control.Standstill
+	45,  // 53: meridian.control.Observations.query_uses:type_name -> meridian.control.QueryUse
+	43,  // 54: meridian.control.ReplicaStatus.copying:type_name -> meridian.control.Progress
+	47,  // 55: meridian.control.ReplicaStatus.disk:type_name -> meridian.control.DiskCredit
+	49,  // 56: meridian.control.ReplicaStatus.delay:type_name -> meridian.control.Delay
+	50,  // 57: meridian.control.ReplicaStatus.ping:type_name -> meridian.control.Ping
+	53,  // 58: meridian.control.ReplicaStatus.space_advice:type_name -> meridian.control.SpaceAdvice
+	52,  // 59: meridian.control.ReplicaStatus.squeeze:type_name -> meridian.control.Squeeze
+	49,  // 60: meridian.control.Ping.answer:type_name -> meridian.control.Delay
+	69,  // 61: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	70,  // 62: meridian.control.Question.hand_over:type_name -> meridian.control.HandOver
+	71,  // 63: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	72,  // 64: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	73,  // 65: meridian.control.Question.marks:type_name -> meridian.control.MarksQuestion
+	99,  // 66: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	66,  // 67: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	67,  // 68: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	63,  // 69: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	60,  // 70: meridian.control.Question.log:type_name -> meridian.control.LogQuestion
+	59,  // 71: meridian.control.Question.inspect:type_name -> meridian.control.InspectQuestion
+	58,  // 72: meridian.control.Question.fate:type_name -> meridian.control.FateQuestion
+	56,  // 73: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
+	55,  // 74: meridian.control.Question.asker:type_name -> meridian.control.Asker
+	10,  // 75: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
+	94,  // 76: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	100, // 77: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	65,  // 78: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	3,   // 79: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
+	9,   // 80: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	78,  // 81: meridian.control.Report.health:type_name -> meridian.control.Health
+	82,  // 82: meridian.control.Report.load:type_name -> meridian.control.Load
+	93,  // 83: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	74,  // 84: meridian.control.Report.marks:type_name -> meridian.control.Marks
+	101, // 85: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	68,  // 86: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	64,  // 87: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	61,  // 88: meridian.control.Report.log:type_name -> meridian.control.LogPage
+	102, // 89: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	0,   // 90: meridian.control.Report.fates:type_name -> meridian.control.Fate
+	57,  // 91: meridian.control.Report.eras:type_name -> meridian.control.Eras
+	77,  // 92: meridian.control.Report.news:type_name -> meridian.control.News
+	81,  // 93: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	79,  // 94: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	80,  // 95: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	86,  // 96: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	51,  // 97: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
+	51,  // 98: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
+	86,  // 99: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	79,  // 100: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	92,  // 101: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	91,  // 102: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	89,  // 103: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	90,  // 104: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	87,  // 105: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	87,  // 106: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	87,  // 107: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	88,  // 108: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	86,  // 109: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	85,  // 110: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	84,  // 111: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	83,  // 112: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 113: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	95,  // 114: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 115: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	103, // 116: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -9293,12 +9441,13 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Message_QuotaUse)(nil),
 		(*Message_Migrate)(nil),
 		(*Message_Migrated)(nil),
+		(*Message_WithdrawMigration)(nil),
 		(*Message_Slowdown)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[46].OneofWrappers = []any{
+	file_internal_protocol_control_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[48].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_HandOver)(nil),
@@ -9317,18 +9466,18 @@ func file_internal_protocol_control_control_proto_init() {
 		(*Question_Eras)(nil),
 		(*Question_NewsAfter)(nil),
 	}
-	file_internal_protocol_control_control_proto_msgTypes[54].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[63].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[56].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[74].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[67].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   88,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,8 +65,7 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 		page.Replies = l.listReplies()
 	}
 	if q.GetList() == apiv1.InspectRequest_LIST_MIGRATIONS && l.partition {
-		value, _ := l.records.Get(append([]byte{record.TagData}, instances.MigrationsKey...))
-		page.Migrations = instances.Describe(value)
+		l.describeMigrations(page)
 	}
 	return page
 }

@@ -221,6 +221,10 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	}
 	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
 	if len(from) == 0 {
+		migrated, _, err := image.Get(space, migratedKey)
+		if export.Migrated = readRuns(migrated); err != nil {
+			return nil, err
+		}
 		for _, kind := range []struct {
 			tag   byte
 			count *uint32

@@ -49,7 +49,7 @@ func (h *Host) ResumeLogs(former *Logs) {
 
 // Log implements sandbox.Logger.
 func (t *handler) Log(o *sandbox.Output) {
-	if earlier := t.output; earlier != nil { // of an instance's migrations
+	if earlier := t.output; earlier != nil { // of a trial's earlier migrations
 		kept := min(len(earlier.Text), max(0, sandbox.MaxOutput-len(o.Text)))
 		o.Text, o.Dropped = slices.Concat(earlier.Text[:kept], o.Text), o.Dropped+earlier.Dropped+int64(len(earlier.Text)-kept)
 	}

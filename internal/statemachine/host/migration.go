@@ -1,13 +1,14 @@
 package host
 
 import (
+	"errors"
 	"slices"
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
-	"meridian/internal/statemachine/host/instances"
+	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/keyspace"
 	"meridian/internal/statemachine/host/modules"
 )
@@ -96,36 +97,75 @@ func (w *shard) migrate(s *service, m *grid.Message) int64 {
 	}
 	before, order := s.module, decodeMigration(m.Body)
 	result := &control.Migrated{Service: uint32(s.id), Number: m.Number}
-	mayBeRecorded := order.unlessRecorded && before == order.module && len(order.missed) == 0
-	if s.module = order.module; mayBeRecorded && grid.RepeatsMigration(s.migrationRuns(), order.run) {
-		result.RanBefore, result.Recorded, w.migrated = true, true, append(w.migrated, result)
-		return 0
-	}
-	t := w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil)
+	var e *executor.Effects
 	if s.partition {
-		key, err := s.firstInstance()
-		if err != nil {
-			s.module, result.Failure, w.migrated = before, []byte(err.Error()), append(w.migrated, result)
-			return 0
-		}
-		t.upgrade = &instances.Upgrade{From: instances.Module(before), To: instances.Module(s.module), RunID: order.run, Missed: order.missed}
-		forInstance(t, key)
+		e = w.migratePartition(s, order, result)
+	} else {
+		e = w.migrateService(s, order, result)
 	}
-	e := w.run(t)
 	if e.Err != nil {
 		s.module, result.Failure = before, append([]byte{}, e.Err.Error()...)
 		w.env.Note("migration failed")
 	} else {
-		result.RanBefore = s.partition && t.upgrade.Repeated
 		w.env.Note("migrated")
 	}
 	if !e.Verdict.Undone() {
-		if result.Recorded = e.Err == nil && order.run != 0; result.Recorded {
-			s.recordMigration(order.run)
-		}
-		w.migrated = append(w.migrated, result)
+		result.Recorded, w.migrated = e.Err == nil && order.run != 0, append(w.migrated, result)
 	}
 	return e.Fuel
+}
+
+func (w *shard) migrateService(s *service, order *migrationOrder, result *control.Migrated) *executor.Effects {
+	runs := s.migrationRuns()
+	if result.RanBefore = order.run != 0 && grid.RepeatsMigration(runs, order.run); result.RanBefore && s.module != order.module {
+		return &executor.Effects{Err: errors.New(grid.MigratedAlready(string(order.method)))}
+	} else if result.RanBefore {
+		return new(executor.Effects)
+	}
+	s.module = order.module
+	e := w.run(w.prepare(s, fromMail, sandbox.KindMigration, order.method, nil))
+	if e.Err == nil && order.run != 0 {
+		s.setMigrationRuns(append(runs, order.run))
+	}
+	return e
+}
+
+// withdrawMigration refuses the service's migration, if that is still waiting. The registry has a move that waits for the answer.
+func (h *Host) withdrawMigration(id grid.ServiceID) {
+	if !h.knows(id) || h.rows[id].service == nil {
+		return
+	}
+	s := h.rows[id].service
+	var message []byte
+	var m grid.Message
+	if i := slices.IndexFunc(h.migrations, func(m waitingMigration) bool { return m.service == s }); i >= 0 {
+		message = h.migrations[i].message
+		h.migrations = slices.Delete(h.migrations, i, i+1)
+	} else if message = s.takeMigration(); message == nil {
+		return
+	}
+	_ = m.Decode(message) // this group has made it
+	h.env.Note("migration withdrawn")
+	h.tellMigrated(&control.Migrated{Service: uint32(id), Number: m.Number, Failure: []byte("it was still waiting when the service was to be moved: give it again after the move")})
+}
+
+// takeMigration removes the migration from the service's mailbox, if one is there.
+func (s *service) takeMigration() []byte {
+	q := &s.mail.Services
+	for i := range q.Len() {
+		if grid.Kind(q.At(i)[0]) != grid.KindMigrate {
+			continue
+		}
+		q.Rearrange(func(messages [][]byte) {
+			migration := messages[i]
+			messages[i+copy(messages[i:], messages[i+1:])] = migration
+		})
+		if i < s.lookup.first[fromMail] {
+			s.lookup.first[fromMail]--
+		}
+		return s.mail.TakeLast(q)
+	}
+	return nil
 }
 
 func (h *Host) reportMigrations(w *shard) {

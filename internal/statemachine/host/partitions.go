@@ -11,7 +11,6 @@ import (
 	"meridian/internal/statemachine/host/calls"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/instances"
-	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/statemachine/host/tickets"
 	"meridian/internal/statemachine/host/timers"
@@ -44,8 +43,6 @@ func (t *handler) between(own []byte, other *row, others []byte) {
 // scope returns a partition's module as the handler's instance runs it.
 func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 	switch {
-	case t.instance == "" && t.message.Kind == sandbox.KindMigration: // it has no data to migrate
-		return t.upgrade
 	case t.instance == "":
 		return failing{errNoInstance}
 	case t.erases:
@@ -53,7 +50,7 @@ func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 	}
 	t.scoped = true
 	return w.instance.Begin(instances.Run{
-		Key: t.instance, Code: code, Upgrade: t.upgrade, Timer: t.timer, Effects: w.executor.Staged(), Limits: w.limits,
+		Key: t.instance, Code: code, Trial: t.trial, Effects: w.executor.Staged(), Limits: w.limits,
 		OnlyMigrates: t.source == fromClients && string(t.message.Method) == grid.MethodMigrate,
 	})
 }
@@ -173,22 +170,16 @@ func sorted[T ~string | ~uint64](list []T) []T {
 func (s *service) firstInstance() (string, error) {
 	return instances.First(func(from []byte) (key, value []byte) {
 		s.shard.ledger.Charge(budgets.RecordWork, 0)
-		s.records.Scan(append([]byte{record.TagData}, from...), []byte{record.TagData + 1}, func(k, v []byte) bool {
-			key, value = slices.Clone(k[1:]), slices.Clone(v)
-			return false
-		})
-		return key, value
+		return s.nextOwnPair(from)
 	})
 }
 
-// switchMigrations comes before a partition gets another module without a migration. No handler need follow, so it can't be left to one.
-func (s *service) switchMigrations(to modules.Hash) {
-	key := append([]byte{record.TagData}, instances.MigrationsKey...)
-	before, _ := s.records.Get(key)
-	if after := instances.Switched(before, instances.Module(s.module), instances.Module(to)); !slices.Equal(before, after) {
-		old := store.SumOf(key, before)
-		s.data = s.data.Plus(s.records.Write(key, after, old).Minus(old))
-	}
+func (s *service) nextOwnPair(from []byte) (key, value []byte) {
+	s.records.Scan(append([]byte{record.TagData}, from...), []byte{record.TagData + 1}, func(k, v []byte) bool {
+		key, value = slices.Clone(k[1:]), slices.Clone(v)
+		return false
+	})
+	return key, value
 }
 
 // countInstance notes a run for meridian top.

@@ -445,13 +445,13 @@ func TestAPartitionIsGivenTheMigrationsThatItHasMissed(t *testing.T) {
 			g.put(key, 1, 0)
 		}
 		g.expect(g.upgrade("has only B", own, missed...), `the migration "A" of c@first failed: no such migration`)
-		for _, repeated := range []string{"false", "true"} {
+		for _, repeated := range []bool{false, true} {
 			g.expect(g.upgrade("has A and B", own, missed...), "")
-			g.expect(g.toRegistry[len(g.toRegistry)-1].GetMigrated().RanBefore, repeated)
+			g.expect(g.toRegistry[len(g.toRegistry)-1].GetMigrated().RanBefore, fmt.Sprint(repeated && own != ""))
 			g.restart()
 			g.expect(g.read("first")+g.read("waker"), "replied ABreplied AB")
 		}
-		g.upgrade("has A", "") // it goes back as the model would, though it has never had that code
+		g.rowWithPlan("has A", "A") // it goes back as its class does, though it has never had that code
 		g.expect(g.read("sleeper"), "replied A")
 	}
 	g := newClassBench(t)

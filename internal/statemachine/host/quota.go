@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/sessions"
 	"meridian/internal/storage/store"
@@ -160,7 +161,7 @@ func (t *handler) checkBytes() error {
 		return nil
 	}
 	over := grown - s.bytesLeft()
-	if over <= 0 || t.source != fromClients && !s.beyondGrace(over) {
+	if accepted := t.source != fromClients || t.message.Kind == sandbox.KindMigration; over <= 0 || accepted && !s.beyondGrace(over) {
 		return nil
 	}
 	s.shard.env.Note("over the quota of bytes")

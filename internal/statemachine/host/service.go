@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/migrations"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/calls"
@@ -152,6 +153,7 @@ func (h *Host) create(id grid.ServiceID, row *control.Row) {
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
 	if s.importing {
 		s.avoidImportedTickets()
+		s.setMigrationRuns(migrations.Plan(row.InForce.GetMigrations()).Runs())
 	}
 	h.adopt(s)
 }

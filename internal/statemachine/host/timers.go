@@ -53,8 +53,7 @@ func (w *shard) fireTimer(s *service) int64 {
 		t.message.Kind, t.message.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.Ticket))
 	}
 	if s.partition {
-		_, _, erases := name.Instance()
-		t.timer, t.erases = name, erases
+		_, _, t.erases = name.Instance()
 		forInstance(t, next.Instance)
 	}
 	e := w.run(t)

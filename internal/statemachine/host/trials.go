@@ -96,11 +96,11 @@ func (s *service) setTrials(n int) {
 }
 
 // countTrial follows a step that has used so much fuel. A service begins its trials anew when it is idle, or has had its long step.
-func (w *shard) countTrial(s *service, used int64) {
+func (w *shard) countTrial(s *service, used int64, migrated bool) {
 	switch {
 	case s.looksUp && s.lookup.begun:
 		s.handled--
-	case w.verdict == executor.CutShort:
+	case w.verdict == executor.CutShort && !migrated:
 		w.env.Note("trial cut short")
 		s.handled-- // so that the same kind of work comes next
 		s.setTrials(s.trials + 1)

@@ -12,7 +12,7 @@ import (
 	"meridian/internal/statemachine/registry/request"
 )
 
-// A class has no record of its own. Its partitions are services, and each says how many there are, and what secret keys their hash.
+// A class has no record of its own, but for its migrations. Its partitions are services, and each says how many there are, and what secret keys their hash.
 // They are made in one version. All else is done to each by itself, so an upgrade or a deletion that was cut short is simply repeated.
 // Classes and services share their names.
 

@@ -103,7 +103,7 @@ func TestWhatAClassRefuses(t *testing.T) {
 		{deletion("cart@alice"), "is an instance"},
 		{deletion("cart"), "is a class"},
 		{missed("cart#0", &apiv1.ClassMigration{Name: "no run"}), "as Inspect lists it"},
-		{missed("cart#0", &apiv1.ClassMigration{Run: 1, Left: []byte("short")}), "as Inspect lists it"},
+		{missed("cart#0", &apiv1.ClassMigration{Run: 1, TakenBack: true}), "as Inspect lists it"},
 		{missed("cart#0", slices.Repeat([]*apiv1.ClassMigration{{Run: 1}}, grid.MaxClassMigrations+1)...), "up to 1024"},
 		{whereIs("cart"), "is a class"},
 		{whereIs("cart@a b"), "is not an instance's key"},

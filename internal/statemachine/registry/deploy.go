@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/registry/moves"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
@@ -50,6 +52,7 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 	}
 	r.state.Version++
 	response := &apiv1.DeployResponse{Module: module, Version: r.state.Version}
+	var created []*record.Service
 	for i, wanted := range services {
 		s := &record.Service{Id: uint32(len(r.services) + 1), Address: wanted.Address, Owner: places[i], Epoch: 1, Module: module, Creator: ownerOf(c, wanted)}
 		s.Tenant, s.Class = r.tenantAt(s.Address), class
@@ -57,9 +60,24 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 		if wanted.Importing {
 			s.Export, s.UnnamedImport = wanted.Export, wanted.Export == ""
 		}
+		if wanted.Importing && class == nil {
+			s.ImportedRuns = slices.Clone(r.latestRuns(wanted.Migrated))
+			s.Migrated = slices.Clone(s.ImportedRuns)
+		}
 		r.addresses.Set(s.Address, s)
 		r.group(s.Owner).Services++
-		r.publish(s, s.Owner).Importing = wanted.Importing
+		created = append(created, s)
+	}
+	if class != nil && !services[0].Importing {
+		h := migrations.New()
+		h.Record(module, nil)
+		r.beginHistory(created[0], h)
+	}
+	for i, s := range created {
+		row := r.publish(s, s.Owner)
+		if row.Importing = services[i].Importing; row.Importing {
+			row.InForce = r.bornWith(s)
+		}
 		response.Services = append(response.Services, r.describeNew(s))
 	}
 	r.audit(c, 0, "deploy", "module %.6x: %s", module, some(len(services), func(i int) string { return services[i].Address }))
@@ -196,15 +214,30 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 	if err := r.requireModule(u.Module.Hash, owners); err != nil {
 		return nil, nil, err
 	}
-	if u.Migration != "" && !hasMigrated(s, u) || len(u.Missed) > 0 {
+	if err := vetMissed(s, u.Missed); err != nil {
+		return nil, nil, err
+	}
+	if err := r.adoptHistory(s, u.History); err != nil {
+		return nil, nil, err
+	}
+	var plan migrations.Plan
+	if r.knowsHistory(s) && !forRevival(s, u) {
+		if plan, err = r.planUpgrade(s, u); err != nil {
+			return nil, nil, err
+		}
+	}
+	switch {
+	case hasMigrated(s, u) && !bytes.Equal(s.Module, u.Module.Hash):
+		return nil, nil, conflict("nothing was changed, since %s", grid.MigratedAlready(u.Migration))
+	case u.Migration != "" && !hasMigrated(s, u) || len(u.Missed) > 0 && !r.knowsHistory(s):
 		return nil, nil, cmp.Or(r.vetMigration(s, u), errMigrateFirst)
 	}
-	return r.switchModule(c, s, nil), owners, nil
+	return r.switchModule(c, s, nil, plan), owners, nil
 }
 
-func (r *Registry) switchModule(c *request.Command, s *record.Service, ran *control.Migrated) *apiv1.UpgradeResponse {
+func (r *Registry) switchModule(c *request.Command, s *record.Service, ran *control.Migrated, plan migrations.Plan) *apiv1.UpgradeResponse {
 	u, previous := c.GetUpgrade(), s.Module
-	repeated := hasMigrated(s, u)
+	repeated, inForce := hasMigrated(s, u), r.notePlan(s, u, plan)
 	r.noteMigrations(s, u, ran)
 	r.moves.Unstage(s.Id, "the service was upgraded")
 	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
@@ -212,7 +245,7 @@ func (r *Registry) switchModule(c *request.Command, s *record.Service, ran *cont
 	s.Upgraded, s.ModuleAsOf = r.state.Version, max(s.ModuleAsOf, c.AsOf)
 	noteOperator(c, s)
 	s.Module, r.untidied = u.Module.Hash, append(r.untidied, s.Owner)
-	r.publish(s, s.Owner)
+	r.publish(s, s.Owner).InForce = inForce
 	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version, PreviousModule: previous, MigratedBefore: repeated}
 }
 
@@ -229,8 +262,10 @@ func (r *Registry) delete(c *request.Command, q *apiv1.DeleteRequest) (*apiv1.De
 		return nil, nil, err
 	}
 	s, err := r.live(address)
-	if err == nil && (conditional || s.Migration == 0 && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id))) {
+	if err == nil && conditional {
 		_, err = r.still(address)
+	} else if err == nil && r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {
+		_, err = r.unmoved(address)
 	}
 	if err == nil {
 		err = checkAsOf(c, max(s.PinnedAsOf, yieldsTo(c, s, s.ModuleAsOf), s.OrderedAsOf), "%q", address)
@@ -250,6 +285,7 @@ func (r *Registry) markDeleted(c *request.Command, s *record.Service) *apiv1.Del
 	r.state.Version++
 	s.Deleted, s.Pinned, r.untidied = true, false, append(r.untidied, s.Owner)
 	r.group(s.Owner).Services--
+	r.dropHistory(s)
 	r.publish(s, s.Owner)
 	return &apiv1.DeleteResponse{Version: r.state.Version}
 }

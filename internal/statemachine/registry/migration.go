@@ -1,9 +1,7 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,9 +17,9 @@ import (
 // A migration is a handler of the new code that an upgrade runs first. Only the owner can run it, so the owner decides such an
 // upgrade, and the table follows. Until the owner has answered, the registry doesn't know which code the service runs. So meanwhile:
 //
-//   - The service is neither moved nor upgraded again.
+//   - The service is not upgraded again, and no move of it starts. An operator's move has the owner withdraw the migration, unless that has run.
 //   - Its rows name no module, or one for a new audience would bring back the old code.
-//   - The command stays pending, with no timeout. Only the service's deletion, or the loss of its group, ends it sooner.
+//   - The command stays pending, with no timeout. Only that, the service's deletion or the loss of its group ends it sooner.
 //
 // The deletion of an exported service goes the same way, since only the owner knows whether that has changed since.
 //
@@ -48,41 +46,12 @@ func (r *Registry) migrating() (upgraded []*record.Service) {
 	for _, p := range r.pending {
 		if s, ok := r.addresses.Get(p.Migration.GetUpgrade().GetAddress()); ok {
 			upgraded = append(upgraded, &record.Service{Owner: s.Owner, Tenant: s.Tenant, Creator: s.Creator, Module: p.Module})
+			if m := r.moves.Of(s.Id); m != nil && !m.View.Staged {
+				upgraded = append(upgraded, &record.Service{Owner: m.View.Destination, Tenant: s.Tenant, Creator: s.Creator, Module: p.Module})
+			}
 		}
 	}
 	return upgraded
-}
-
-// migrationRun names one run of a migration.
-func migrationRun(u *apiv1.UpgradeRequest) uint64 {
-	return grid.MigrationRun(u.Migration, u.Again)
-}
-
-// hasMigrated reports whether an upgrade repeats one that has succeeded. Its client may never have heard of that.
-func hasMigrated(s *record.Service, u *apiv1.UpgradeRequest) bool {
-	return u.Migration != "" && bytes.Equal(s.Module, u.Module.Hash) && grid.RepeatsMigration(s.Migrated, migrationRun(u))
-}
-
-// mayHaveMigrated reports whether a service has had an upgrade from before format 26, which listed no migrations. A module that
-// differs proves nothing then: each release builds another from the same source.
-func mayHaveMigrated(s *record.Service) bool {
-	return s.Upgraded != 0 && !s.AlwaysListed && !s.ModuleListed
-}
-
-// noteMigrations comes before a service gets the module of an upgrade that has succeeded. If its owner was not asked, ran is nil.
-func (r *Registry) noteMigrations(s *record.Service, u *apiv1.UpgradeRequest, ran *control.Migrated) {
-	s.AlwaysListed = s.AlwaysListed || s.Upgraded == 0
-	if !bytes.Equal(s.Module, u.Module.Hash) {
-		s.Migrated, s.ModuleListed = nil, s.ModuleListed || u.Migration != ""
-	}
-	if ran != nil && !ran.Recorded && u.Migration != "" { // it has waited through the rollout, and counts as an upgrade of the earlier release
-		s.AlwaysListed, s.ModuleListed = false, false
-	}
-	if u.Migration != "" && !hasMigrated(s, u) {
-		if s.Migrated = append(s.Migrated, migrationRun(u)); r.limits.MaxMigrationRuns.Exceeded(len(s.Migrated)) {
-			s.Migrated = s.Migrated[1:]
-		}
-	}
 }
 
 // waitingMigrations returns those that the status shows.
@@ -99,9 +68,6 @@ func (r *Registry) vetMigration(s *record.Service, u *apiv1.UpgradeRequest) erro
 	if max(len(u.Migration), len(u.Again)) > grid.MaxMethodBytes {
 		return invalid("a migration's name or label has at most %d bytes", grid.MaxMethodBytes)
 	}
-	if err := vetMissed(s, u.Missed); err != nil {
-		return err
-	}
 	if u.Again == "" && mayHaveMigrated(s) {
 		return conflict("nothing was changed, since %q may have run the migration %q already: it was upgraded by an earlier release, which kept no record. "+
 			"If it has, leave out --migrate. If it hasn't, add --again with any label", s.Address, u.Migration)
@@ -117,8 +83,7 @@ func vetMissed(s *record.Service, missed []*apiv1.ClassMigration) error {
 		return invalid("only a partition of a class can be given migrations that it has missed, and up to %d", grid.MaxClassMigrations)
 	}
 	for _, m := range missed {
-		namesModule := len(m.Left) == 0 || len(m.Left) == sha256.Size
-		if len(m.Name) > grid.MaxMethodBytes || m.Run == 0 || !namesModule || m.TakenBack {
+		if len(m.Name) > grid.MaxMethodBytes || m.Run == 0 || m.TakenBack {
 			return invalid("give each missed migration as Inspect lists it, and none that was taken back")
 		}
 	}
@@ -130,12 +95,16 @@ func (r *Registry) beginMigration(p *record.Pending) {
 	s, _ := r.addresses.Get(cmp.Or(u.GetAddress(), exported.GetAddress()))
 	s.Migration, p.Migration, p.Command, p.Module, p.Compiling = p.Number, p.Command, nil, u.GetModule().GetHash(), nil
 	r.records.Put(record.Key(record.ServiceKeys, uint64(s.Id)), s)
-	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 	r.sendRows() // those name the old module
 	order := &control.Migrate{Service: s.Id, Number: p.Number, Module: p.Module, Method: u.GetMigration(), DeleteIf: exported, Missed: u.GetMissed()}
 	if u != nil {
-		order.Run, order.UnlessRecorded = migrationRun(u), s.Revivals > 0 // which has emptied our list
+		order.Run, order.UnlessRecorded = migrationRun(u), true
 	}
+	if u != nil && r.knowsHistory(s) {
+		p.InForce, _ = r.planUpgrade(s, u) // which has just succeeded
+		order.InForce, order.Missed = &control.InForce{Migrations: p.InForce}, nil
+	}
+	r.records.Put(record.Key(record.PendingKeys, p.Number), p)
 	r.tell(s.Owner, &control.Message{Kind: &control.Message_Migrate{Migrate: order}})
 }
 
@@ -162,9 +131,25 @@ func (r *Registry) onMigrated(from uint32, m *control.Migrated) {
 		r.decide(p, request.NewResponse(r.markDeleted(c, s), nil), []uint32{s.Owner})
 	default:
 		p, c := r.endMigration(s)
-		upgraded := r.switchModule(c, s, m)
+		upgraded := r.switchModule(c, s, m, p.InForce)
+		if move := r.moves.Of(s.Id); move != nil { // it has waited for this answer
+			r.sendModule(move.View.Destination, s.Module)
+		}
 		upgraded.MigratedBefore = m.RanBefore
 		r.decide(p, request.NewResponse(upgraded, nil), []uint32{s.Owner})
+	}
+}
+
+// yieldsToMove reports whether a service waits for a migration, which an operator's move may have withdrawn.
+func (r *Registry) yieldsToMove(s *record.Service) bool {
+	return s.Migration != 0 && r.migrationOf(s).Migration.GetUpgrade() != nil
+}
+
+// withdrawMigration comes before a move is launched. That stays queued until the owner has answered, one way or the other.
+func (r *Registry) withdrawMigration(s *record.Service) {
+	if r.yieldsToMove(s) {
+		r.moves.Unstage(s.Id, "the service is being upgraded") // for that one is under way already
+		r.tell(s.Owner, &control.Message{Kind: &control.Message_WithdrawMigration{WithdrawMigration: &control.WithdrawMigration{Service: s.Id}}})
 	}
 }
 

@@ -39,7 +39,7 @@ func TestAnUpgradeThatIsGivenAgainMigratesOnce(t *testing.T) {
 	h.found(1, 1)
 	for i, step := range []struct {
 		code, migration, again string
-		fails, runs            bool
+		fails, runs, refused   bool
 	}{
 		{code: "v2", migration: "cents", fails: true, runs: true},
 		{code: "v2", migration: "cents", runs: true},
@@ -49,8 +49,10 @@ func TestAnUpgradeThatIsGivenAgainMigratesOnce(t *testing.T) {
 		{code: "v2", migration: "cents"},
 		{code: "v2", migration: "cents", again: "monday", runs: true},
 		{code: "v2", migration: "cents", again: "monday"},
-		{code: "v1", migration: "cents", runs: true},
-		{code: "v2", migration: "index", runs: true},
+		{code: "v2, rebuilt", migration: "cents", refused: true}, // L4005
+		{code: "v1"},
+		{code: "v2", migration: "index", refused: true},
+		{code: "v2", migration: "index", again: "monday", runs: true},
 	} {
 		c := upgradeOf(1, &apiv1.Module{Code: []byte(step.code)})
 		c.GetUpgrade().Migration, c.GetUpgrade().Again = step.migration, step.again
@@ -64,7 +66,7 @@ func TestAnUpgradeThatIsGivenAgainMigratesOnce(t *testing.T) {
 			h.migrated(orders[0], nil)
 		}
 		answer := new(apiv1.UpgradeResponse)
-		if _, err := request.Decode(h.responses[id][0], answer); (err != nil) != step.fails || answer.MigratedBefore != (!step.runs && step.migration != "") {
+		if _, err := request.Decode(h.responses[id][0], answer); (err != nil) != (step.fails || step.refused) || answer.MigratedBefore != (!step.runs && !step.refused && step.migration != "") {
 			t.Errorf("step %d, %+v: %v, %v", i, step, answer, err)
 		}
 	}

@@ -66,6 +66,9 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 
 // launch returns the moves that carry out an order.
 func (r *Registry) launch(c *request.Command, order *record.Order, wanted []*record.Move) []*record.Move {
+	for _, m := range wanted {
+		r.withdrawMigration(r.services[m.Service-1])
+	}
 	moves := r.moves.Launch(order, wanted, c.AsOf)
 	action := "order"
 	if moves[0].View.Staged {
@@ -134,7 +137,10 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 
 // vet returns the move of a service to a group, or why there can't be one.
 func (d *draft) vet(address string, to uint32) (*record.Move, error) {
-	s, err := d.r.still(address)
+	s, err := d.r.unmoved(address)
+	if err == nil && (!d.r.yieldsToMove(s) || d.order.AutopilotAfter != nil || d.order.Request.GetStage()) {
+		_, err = d.r.still(address)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -162,6 +168,9 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 		err = d.r.moves.VetStaging(to, d.staged[to]+view.Bytes)
 	}
 	d.room.Revival = d.command.GetOperator() && d.order.Request.GetRevival() && s.Revivals > 0
+	if s.Migration != 0 { // which may have run by now
+		err = d.room.Vet(d.r.group(to), d.r.migrationOf(s).Module)
+	}
 	return m, cmp.Or(d.room.Vet(d.r.group(to), s.Module), err)
 }
 

@@ -122,11 +122,12 @@ func (r *Registry) revive(g *record.Group, revivals []revival) {
 		s := v.service
 		s.Owner, s.Epoch, s.Revivals, s.RevivedFrom = v.heir, s.Epoch+1, s.Revivals+1, g.Id
 		if v.move == 0 {
-			s.Migrated, s.ModuleListed = nil, false // its data goes back to the backup
+			s.ModuleListed = false // its data goes back to the backup
 		}
 		g.Services--
 		r.group(v.heir).Services++
-		r.publish(s, g.Id).Move = v.move
+		row := r.publish(s, g.Id)
+		row.Move, row.InForce = v.move, r.bornWith(s)
 	}
 }
 

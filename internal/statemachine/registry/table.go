@@ -131,14 +131,23 @@ func ifLive(s *record.Service, address string) (*record.Service, error) {
 	return s, nil
 }
 
-// still returns the service at an address, unless it has been deleted or is in a move that is more than staged.
-func (r *Registry) still(address string) (*record.Service, error) {
+// unmoved returns the service at an address, unless it has been deleted or is in a move that is more than staged.
+func (r *Registry) unmoved(address string) (*record.Service, error) {
 	s, err := r.live(address)
 	if err != nil {
 		return nil, err
 	}
 	if m := r.moves.Of(s.Id); m != nil && !m.View.Staged {
 		return nil, conflict("%q is in move %d, to group %d: wait for that to end, or cancel it", address, m.View.Id, m.View.Destination)
+	}
+	return s, nil
+}
+
+// still is unmoved, unless the service's owner has yet to decide an upgrade or a deletion.
+func (r *Registry) still(address string) (*record.Service, error) {
+	s, err := r.unmoved(address)
+	if err != nil {
+		return nil, err
 	}
 	if err := r.checkUndeleted(s); err != nil {
 		return nil, err
@@ -152,6 +161,7 @@ func (r *Registry) describe(s *record.Service) *apiv1.Service {
 	described := &apiv1.Service{
 		Address: s.Address, Id: s.Id, Group: s.Owner, Epoch: s.Epoch, Module: s.Module, Deleted: s.Deleted,
 		Pinned: r.services[s.Id-1].Pinned, Tenant: s.Tenant, Audience: s.Audience, Revivals: s.Revivals, Class: sizeOfClass(s),
+		HistoryUnknown: s.Class != nil && !r.knowsHistory(s),
 	}
 	if v := r.moves.Of(s.Id).GetView(); v.GetStaged() {
 		described.StagedMove = v.Id

@@ -48,7 +48,7 @@ func (t *target) migrateAndMove(stop context.Context, address string, done, botc
 		delay := upTo(rng, 200*time.Millisecond>>rng.IntN(8))
 		mover.Go(func() { sleep(stop, delay); t.give(move) })
 		_, err := invoke(context.WithValue(t.alive, commandKey{}, key), t.run, apiv1connect.GridClient.Upgrade,
-			&apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: t.versions[(count+1)%2]}, Migration: migration})
+			&apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: t.versions[(count+1)%2]}, Migration: migration, Again: fmt.Sprint(count)})
 		if mover.Wait(); err == nil {
 			count++
 			done.Add(1)

@@ -27,9 +27,9 @@ func TestARevivalNamesAnUpgradeThatHasKeptTheModule(t *testing.T) {
 	u.run("deploy hoard --address newer --group 1")
 	u.run("upgrade hoard --address imported")
 	u.run("upgrade hoard --address newer")
-	u.fails("revive 1 backups", "imported (after its import), which keeps its module", "newer, which keeps its module")
+	u.fails("revive 1 backups", "imported (after its import), which keeps its module", "begin empty: newer")
 	_, text, _ := u.try(nil, "revive 1 backups")
-	if !strings.Contains(text, "later-one") || strings.Contains(text, "earlier-one") || strings.Contains(text, "untouched") {
+	if !strings.Contains(text, "later-one") || strings.Contains(text, "earlier-one") || strings.Contains(text, "untouched") || strings.Contains(text, "newer, which") { // L4008
 		t.Errorf("revive says:\n%s", text)
 	}
 }

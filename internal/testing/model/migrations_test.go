@@ -31,7 +31,7 @@ const (
 	blankRows      rule = "a row names no module during a migration"
 	rowsFirst      rule = "earlier rows are sent before a migration"
 	rowsBeforeMove rule = "earlier rows are sent before a move"
-	notMoved       rule = "a service is not moved during its migration"
+	notMoved       rule = "a move waits for the owner to run or withdraw a migration"
 	notWhileMoving rule = "no migration begins during a move"
 	notUpgraded    rule = "a service is not upgraded again during its migration"
 	codeGoesBack   rule = "a migration that fails leaves the old code"
@@ -54,6 +54,7 @@ const (
 	migrateNotice
 	beginNotice
 	abortNotice
+	withdrawNotice
 	preparedNotice
 	migratedNotice
 	failedNotice
@@ -70,7 +71,7 @@ type notice struct {
 }
 
 // A noticeQueue ends at its first zero notice.
-type noticeQueue [2 * operatorCommands]notice
+type noticeQueue [3 * operatorCommands]notice
 
 func (q *noticeQueue) push(n notice) {
 	i := 0
@@ -102,7 +103,7 @@ type moduleTable struct {
 	// The registry.
 	module            edition
 	owner, epoch      uint8
-	deleted           bool
+	deleted, queued   bool  // a move has been ordered, and has not begun
 	move, migration   uint8 // the numbers of those commands, or 0
 	target            edition
 	unsent            noticeQueue // rows, which leave at the end of an entry
@@ -133,7 +134,7 @@ func (m migrations) Next(x *moduleTable, yield func(action, *moduleTable)) {
 		step(possible && x.commands < operatorCommands && !x.deleted, name, func(x *moduleTable) { x.commands++; take(x) })
 	}
 	settled, oneLost := x.migration == 0, x.lost != [2]bool{}
-	upgradable := !x.lost[x.owner] && (settled || m.without == notUpgraded)
+	upgradable := !x.lost[x.owner] && !x.queued && (settled || m.without == notUpgraded)
 	command(true, "an audience is set", func(x *moduleTable) { m.publish(x, x.owner, false) })
 	command(upgradable && x.move == 0, "the service is upgraded", func(x *moduleTable) { x.module.variant ^= 1; m.publish(x, x.owner, false) })
 	command(upgradable && x.move == 0 && oneLost, "it is given the backup's code", func(x *moduleTable) {
@@ -142,21 +143,26 @@ func (m migrations) Next(x *moduleTable, yield func(action, *moduleTable)) {
 			m.publish(x, x.owner, false)
 		}
 	})
-	command(settled && (x.move == 0 || m.without == notWhileMoving), "a migration begins", m.beginMigration)
-	command(x.move == 0 && !oneLost && (settled || m.without == notMoved), "a move begins", func(x *moduleTable) {
-		if x.move = x.commands; m.without != rowsBeforeMove {
+	command(settled && !x.queued && (x.move == 0 || m.without == notWhileMoving), "a migration begins", m.beginMigration)
+	command(x.move == 0 && !x.queued && !oneLost, "a move is ordered", func(x *moduleTable) {
+		if x.queued = true; !settled {
+			x.toGroup[x.owner].push(notice{kind: withdrawNotice})
+		}
+	})
+	step(x.queued && !oneLost && (settled || m.without == notMoved), "the move begins", func(x *moduleTable) {
+		if x.move, x.queued = x.commands, false; m.without != rowsBeforeMove {
 			x.sendRows()
 		}
 		x.toGroup[x.owner].push(notice{kind: beginNotice, number: x.move})
 	})
 	step(x.move != 0, "the move is aborted", func(x *moduleTable) { x.move = 0; x.toGroup[x.owner].push(notice{kind: abortNotice}) })
-	command(x.move == 0, "the service is deleted", func(x *moduleTable) { x.deleted = true; m.publish(x, x.owner, false) })
+	command(x.move == 0 && !x.queued, "the service is deleted", func(x *moduleTable) { x.deleted = true; m.publish(x, x.owner, false) })
 	owner := &x.groups[x.owner]
 	step(!oneLost && owner.present && x.backup.module != owner.module, "a backup is taken", func(x *moduleTable) {
 		x.backup = resident{present: true, module: owner.module, form: owner.form}
 	})
 	step(!oneLost && x.move == 0 && !x.groups[1-x.owner].present && !x.deleted && x.commands < operatorCommands, "the owner is lost", func(x *moduleTable) {
-		x.lost[x.owner], x.groups[x.owner] = true, resident{}
+		x.lost[x.owner], x.groups[x.owner], x.queued = true, resident{}, false
 	})
 	step(x.lost[x.owner] && !x.deleted, "the service is revived", func(x *moduleTable) { m.handOver(x, false) })
 	step(x.unsent[0].kind != 0, "the rows are sent", (*moduleTable).sendRows)
@@ -232,6 +238,8 @@ func (x *moduleTable) onNotice(g uint8, n notice) {
 		r.mailbox.push(n)
 	case n.kind == migrateNotice:
 		x.fromThem[g].push(notice{kind: failedNotice, number: n.number})
+	case n.kind == withdrawNotice && r.mailbox[0].kind != 0:
+		x.fromThem[g].push(notice{kind: failedNotice, number: r.mailbox.pop().number})
 	case n.kind == beginNotice:
 		r.leaving = n.number
 	case n.kind == abortNotice:

@@ -26,12 +26,14 @@ func TestARowOrAMoveCannotUndoAMigrationThatTheRegistryHasNotHeardOf(t *testing.
 			return unless(s.reached["event: migrated"] >= 2*len(s.groups[0].members), "the migration has not run")
 		})
 		s.setAudience(c, &apiv1.Audience{All: true}, func() {})
-		order := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, 1)}})
-		s.expect(len(order.Refusals) == 1 && c.edition == unsureEdition, "the service could move before its upgrade had ended: %v", order)
-		s.later(2*time.Second, mend)
+		move := s.startMove(c, 1)
+		s.later(2*time.Second, func() {
+			s.expect(c.edition == unsureEdition && s.reached["event: source began"] == 0, "the move has begun before the upgrade had ended")
+			mend()
+		})
 		s.await(waitLimit, s.operator.pending)
 		s.expect(c.edition == testservice.MigratedEdition, "the upgrade was refused")
-		s.move(c, 1)
+		s.expectDone(move)
 		stop()
 	})
 }

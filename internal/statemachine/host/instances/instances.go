@@ -5,7 +5,7 @@
 //
 //	KEY 0                     the instance's head. It is there while any of the following are
 //	KEY 0 INCARNATION NAME    what the instance has stored under a name
-//	0                         the partition's migrations
+//	0                         the partition's migrations: see roster.go
 //	0 1 HASH                  what is left of a destroyed instance that had topics: see publish.go
 //
 // No key has a zero byte, so no instance's range overlaps another's. To destroy an instance is to begin its next incarnation, which
@@ -26,7 +26,7 @@ const MaxPrefixBytes = 160
 type Head struct {
 	Keys, Bytes int64 // of the present incarnation
 	Largest     int   // of the values that it has stored
-	migrated    int   // how many of the partition's migrations are behind it
+	migrated    progress
 	incarnation uint64
 	oldest      uint64 // the lowest incarnation that may still have keys
 	erasedTo    string // it has no name below this
@@ -35,8 +35,16 @@ type Head struct {
 
 var errBadHead = errors.New("the instance's record is malformed: it was not imported from an export")
 
+// exceptionsFollow is above any number of places.
+const exceptionsFollow = 1 << 20
+
 func (h *Head) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.Keys), h.Bytes), h.Largest), h.migrated)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.Keys), h.Bytes), h.Largest)
+	if h.migrated.except == "" {
+		b = wire.Uint(b, h.migrated.places)
+	} else {
+		b = wire.Bytes(wire.Uint(b, exceptionsFollow|h.migrated.places), h.migrated.except)
+	}
 	return append(wire.Flagged(wire.Uint(b, h.incarnation), h.published, h.oldest), h.erasedTo...)
 }
 
@@ -46,9 +54,13 @@ func ReadHead(value []byte) (Head, error) {
 		return Head{}, nil
 	}
 	r := wire.Read(value)
-	h := Head{Keys: int64(r.Uint()), Bytes: int64(r.Uint()), Largest: int(r.Uint()), migrated: int(r.Uint()), incarnation: r.Uint()}
+	h := Head{Keys: int64(r.Uint()), Bytes: int64(r.Uint()), Largest: int(r.Uint())}
+	if h.migrated.places = int(r.Uint()); h.migrated.places >= exceptionsFollow {
+		h.migrated = progress{h.migrated.places - exceptionsFollow, placeSet(r.Bytes())}
+	}
+	h.incarnation = r.Uint()
 	h.published, h.oldest = r.Flagged()
-	if h.erasedTo = string(r.Rest()); r.Err() != nil || min(h.Keys, h.Bytes, int64(h.Largest), int64(h.migrated)) < 0 || h.oldest > h.incarnation {
+	if h.erasedTo = string(r.Rest()); r.Err() != nil || min(h.Keys, h.Bytes, int64(h.Largest), int64(h.migrated.places)) < 0 || h.oldest > h.incarnation {
 		return Head{}, errBadHead
 	}
 	return h, nil

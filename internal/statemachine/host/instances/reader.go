@@ -33,7 +33,10 @@ func (r *Reader) Open(partition Data, key string) (largest int, err error) {
 	if err := r.use(partition, key, value); err != nil || r.head.Keys == 0 {
 		return 0, err
 	}
-	if migrations, _ := partition.Get(MigrationsKey); r.head.migrated < list(migrations).due() {
+	roster, _ := partition.Get(MigrationsKey)
+	if s, err := Roster(roster).summary(); err != nil {
+		return 0, err
+	} else if s.next(r.head.migrated) >= 0 {
 		return 0, ErrUnmigrated
 	}
 	return r.head.Largest, nil

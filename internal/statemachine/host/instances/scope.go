@@ -6,7 +6,6 @@ import (
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/tickets"
-	"meridian/internal/statemachine/host/timers"
 )
 
 // A Scope is a module as one instance runs it. It is the sandbox.Program of its partition's handler, and the sandbox.Host of the module.
@@ -21,10 +20,10 @@ type Scope struct {
 	// EndedTicket is the one that the handler had made when it last called Destroy, or 0.
 	EndedTicket tickets.ID
 
-	saved      Head
-	migrations int  // of the partition's that are due
-	ownWrite   bool // one of the Scope's is under way, for which the instance needs no room
-	runs       int  // of the module
+	saved    Head
+	isNew    bool // it had no keys when the run began, or has destroyed them
+	ownWrite bool // one of the Scope's is under way, for which the instance needs no room
+	runs     int  // of the module
 
 	newTombstone uint64 // or 0: see publish.go
 
@@ -35,8 +34,7 @@ type Scope struct {
 type Run struct {
 	Key     string
 	Code    sandbox.Program   // or nil, only to erase
-	Upgrade *Upgrade          // for a message of sandbox.KindMigration
-	Timer   timers.Name       // for a timer or a timeout
+	Trial   *Trial            // for the migration of an upgrade
 	Effects *executor.Effects // of the transaction, so far
 	Limits  *limits.Host
 	// OnlyMigrates says that the message is for no handler: see grid.MethodMigrate.
@@ -97,16 +95,32 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (used int64
 }
 
 func (s *Scope) handle(m *sandbox.Message, fuel int64) (used int64, err error) {
-	if s.Upgrade != nil {
-		if err := s.Upgrade.list(s.Host, m.Method, s.write); err != nil {
-			return 0, err
-		}
+	summary, err := s.roster().summary()
+	if err != nil {
+		return 0, err
 	}
-	if used, err = s.migrate(m, fuel); err != nil || s.Upgrade != nil || s.OnlyMigrates || s.overtaken(m) {
-		return used, err
+	switch s.isNew = s.head.Keys == 0; {
+	case m.Kind == sandbox.KindMigration:
+		used, err = s.migrate(m, fuel)
+	case !s.isNew && summary.next(s.head.migrated) >= 0:
+		return 0, ErrUnmigrated
+	case !s.OnlyMigrates:
+		used, err = s.runCode(m, fuel)
 	}
-	more, err := s.runCode(m, fuel)
-	return used + more, err
+	if err == nil && s.isNew && s.head.Keys > 0 {
+		summary, err = s.roster().summary()
+		s.head.migrated = summary.atBirth()
+	}
+	return used, err
+}
+
+// roster is valid until the next use of the store.
+func (s *Scope) roster() Roster {
+	if s.Trial != nil {
+		return s.Trial.Roster
+	}
+	value, _ := s.Host.Get(MigrationsKey)
+	return value
 }
 
 func (s *Scope) runCode(m *sandbox.Message, fuel int64) (int64, error) {
@@ -166,7 +180,7 @@ func (s *Scope) Destroy() error {
 		h.Keys, h.Bytes, h.incarnation = 0, 0, h.incarnation+1
 		s.prefix = h.Prefix(s.prefix[:0], s.Key)
 	}
-	s.Destroyed, s.EndedTicket, s.head.migrated = true, s.Effects.Ticket, s.migrations
+	s.Destroyed, s.EndedTicket, s.isNew = true, s.Effects.Ticket, true
 	for i := range s.Effects.Timers {
 		s.Effects.Timers[i].Cancel = true
 	}

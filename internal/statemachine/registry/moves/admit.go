@@ -95,7 +95,7 @@ func (c *Coordinator) walk(line *btree.BTreeG[place], blocked *bool) (next func(
 				job.Behind, at = next, at+1
 				return job, true
 			}
-			if *blocked = *blocked || obstacle > heldForRollout; obstacle != moduleNotCompiled { // any other is the whole line's
+			if *blocked = *blocked || obstacle > heldForRollout; obstacle < moduleNotCompiled { // any other is the whole line's
 				break
 			}
 		}
@@ -174,6 +174,7 @@ const (
 	silentSource
 	silentDestination
 	moduleNotCompiled
+	migrationUndecided // its source is withdrawing that, or has run it
 )
 
 // obstacle keeps moves that can't get on from holding room that others could use.
@@ -187,6 +188,8 @@ func (c *Coordinator) obstacle(m *record.Move) obstacle {
 		return silentSource
 	case c.silent(v.Destination):
 		return silentDestination
+	case s.Migration != 0 && v.Phase == apiv1.Phase_PHASE_QUEUED && !v.Staged:
+		return migrationUndecided
 	case !s.Deleted && !c.grid.Compiled(v.Destination, s.Module):
 		return moduleNotCompiled
 	}

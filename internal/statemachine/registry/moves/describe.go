@@ -137,6 +137,8 @@ func (c *Coordinator) waitingFor(m *record.Move) string {
 		return fmt.Sprintf("group %d, which doesn't answer", v.Source)
 	case obstacle == silentDestination:
 		return fmt.Sprintf("group %d, which doesn't answer", v.Destination)
+	case obstacle == migrationUndecided:
+		return fmt.Sprintf("group %d to withdraw the service's migration", v.Source)
 	case obstacle == moduleNotCompiled:
 		return fmt.Sprintf("group %d to compile the module", v.Destination)
 	case !m.Admitted:

@@ -843,42 +843,45 @@ func (x *Module) GetTenants() []string {
 }
 
 type Service struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revivals      uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`
-	RevivedFrom   uint32                 `protobuf:"varint,341,opt,name=revived_from,json=revivedFrom,proto3" json:"revived_from,omitempty"` // the group that was lost the last time
-	Owners        []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"`                       // see control.Row
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Owner         uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`
-	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                                    // of the table, when any of the above last changed
-	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`                                      // see v1.NewService
-	Class         *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`                                       // if it is a partition
-	UnnamedImport bool                   `protobuf:"varint,811,opt,name=unnamed_import,json=unnamedImport,proto3" json:"unnamed_import,omitempty"` // it began as an import, though it has no export
-	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
-	TrialPrice    float64                `protobuf:"fixed64,660,opt,name=trial_price,json=trialPrice,proto3" json:"trial_price,omitempty"` // the price of its last move
-	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                            // the subject that deployed it
-	Upgraded      uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                         // the version of its last upgrade
-	PinnedAsOf    uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
-	ModuleAsOf    uint64                 `protobuf:"varint,33,opt,name=module_as_of,json=moduleAsOf,proto3" json:"module_as_of,omitempty"`
-	OrderedAsOf   uint64                 `protobuf:"varint,34,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`
-	ExportedAsOf  uint64                 `protobuf:"varint,720,opt,name=exported_as_of,json=exportedAsOf,proto3" json:"exported_as_of,omitempty"` // the index at which its latest export has begun
-	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
-	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
-	WasOpen       bool                   `protobuf:"varint,371,opt,name=was_open,json=wasOpen,proto3" json:"was_open,omitempty"`                    // it has had an audience before its present one
-	OperatorsAsOf uint64                 `protobuf:"varint,73,opt,name=operators_as_of,json=operatorsAsOf,proto3" json:"operators_as_of,omitempty"` // the latest of those with which an operator has set its module or its audience
-	Migration     uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"`                               // the number of the pending command whose migration it has been sent, or 0
-	Migrated      []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"`                         // the migrations that it has run since it got its module: see migrationRun
-	AlwaysListed  bool                   `protobuf:"varint,422,opt,name=always_listed,json=alwaysListed,proto3" json:"always_listed,omitempty"`     // it was first upgraded by a build that keeps that list
-	ModuleListed  bool                   `protobuf:"varint,423,opt,name=module_listed,json=moduleListed,proto3" json:"module_listed,omitempty"`     // it has got a module by a migration of such a build, and has not been revived since
-	Edits         []uint64               `protobuf:"varint,1600,rep,packed,name=edits,proto3" json:"edits,omitempty"`                               // the versions of its latest upgrades and audiences, oldest first: see registry/history.go
-	EditsFrom     uint64                 `protobuf:"varint,1601,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`             // its module and audience before this version are forgotten
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Revivals            uint32                 `protobuf:"varint,340,opt,name=revivals,proto3" json:"revivals,omitempty"`
+	RevivedFrom         uint32                 `protobuf:"varint,341,opt,name=revived_from,json=revivedFrom,proto3" json:"revived_from,omitempty"` // the group that was lost the last time
+	Owners              []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"`                       // see control.Row
+	Id                  uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address             string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Owner               uint32                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch               uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Module              []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`
+	Deleted             bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Version             uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                                    // of the table, when any of the above last changed
+	Export              string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`                                      // see v1.NewService
+	Class               *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`                                       // if it is a partition
+	UnnamedImport       bool                   `protobuf:"varint,811,opt,name=unnamed_import,json=unnamedImport,proto3" json:"unnamed_import,omitempty"` // it began as an import, though it has no export
+	Pinned              bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	MovedAt             int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
+	TrialPrice          float64                `protobuf:"fixed64,660,opt,name=trial_price,json=trialPrice,proto3" json:"trial_price,omitempty"` // the price of its last move
+	Creator             string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                            // the subject that deployed it
+	Upgraded            uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                         // the version of its last upgrade
+	PinnedAsOf          uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
+	ModuleAsOf          uint64                 `protobuf:"varint,33,opt,name=module_as_of,json=moduleAsOf,proto3" json:"module_as_of,omitempty"`
+	OrderedAsOf         uint64                 `protobuf:"varint,34,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`
+	ExportedAsOf        uint64                 `protobuf:"varint,720,opt,name=exported_as_of,json=exportedAsOf,proto3" json:"exported_as_of,omitempty"` // the index at which its latest export has begun
+	Tenant              string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Audience            *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
+	AudienceAsOf        uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
+	WasOpen             bool                   `protobuf:"varint,371,opt,name=was_open,json=wasOpen,proto3" json:"was_open,omitempty"`                                      // it has had an audience before its present one
+	OperatorsAsOf       uint64                 `protobuf:"varint,73,opt,name=operators_as_of,json=operatorsAsOf,proto3" json:"operators_as_of,omitempty"`                   // the latest of those with which an operator has set its module or its audience
+	Migration           uint64                 `protobuf:"varint,420,opt,name=migration,proto3" json:"migration,omitempty"`                                                 // the number of the pending command whose migration it has been sent, or 0
+	Migrated            []uint64               `protobuf:"fixed64,421,rep,packed,name=migrated,proto3" json:"migrated,omitempty"`                                           // the runs of its latest migrations, though a revival may have undone some: see registry/migration_runs.go
+	AlwaysListed        bool                   `protobuf:"varint,422,opt,name=always_listed,json=alwaysListed,proto3" json:"always_listed,omitempty"`                       // it was first upgraded by a build that keeps that list
+	ModuleListed        bool                   `protobuf:"varint,423,opt,name=module_listed,json=moduleListed,proto3" json:"module_listed,omitempty"`                       // it has got a module by a migration of such a build, and has not been revived since
+	ImportedRuns        []uint64               `protobuf:"fixed64,424,rep,packed,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`               // see v1.NewService.migrated
+	HistoryKnown        bool                   `protobuf:"varint,425,opt,name=history_known,json=historyKnown,proto3" json:"history_known,omitempty"`                       // in a class's first partition: the store has the class's v1.MigrationHistory
+	ModuleBeforeRevival []byte                 `protobuf:"bytes,426,opt,name=module_before_revival,json=moduleBeforeRevival,proto3" json:"module_before_revival,omitempty"` // of a partition that a revival has given older code, until its next upgrade
+	Edits               []uint64               `protobuf:"varint,1600,rep,packed,name=edits,proto3" json:"edits,omitempty"`                                                 // the versions of its latest upgrades and audiences, oldest first: see registry/history.go
+	EditsFrom           uint64                 `protobuf:"varint,1601,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`                               // its module and audience before this version are forgotten
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -1126,6 +1129,27 @@ func (x *Service) GetModuleListed() bool {
 		return x.ModuleListed
 	}
 	return false
+}
+
+func (x *Service) GetImportedRuns() []uint64 {
+	if x != nil {
+		return x.ImportedRuns
+	}
+	return nil
+}
+
+func (x *Service) GetHistoryKnown() bool {
+	if x != nil {
+		return x.HistoryKnown
+	}
+	return false
+}
+
+func (x *Service) GetModuleBeforeRevival() []byte {
+	if x != nil {
+		return x.ModuleBeforeRevival
+	}
+	return nil
 }
 
 func (x *Service) GetEdits() []uint64 {
@@ -1544,7 +1568,8 @@ type Pending struct {
 	Module    []byte           `protobuf:"bytes,7,opt,name=module,proto3" json:"module,omitempty"`
 	Compiling []uint32         `protobuf:"varint,8,rep,packed,name=compiling,proto3" json:"compiling,omitempty"`
 	// or for a service to run this upgrade's migration, with that module,
-	Migration *request.Command `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
+	Migration *request.Command     `protobuf:"bytes,420,opt,name=migration,proto3" json:"migration,omitempty"`
+	InForce   []*v1.ClassMigration `protobuf:"bytes,421,rep,name=in_force,json=inForce,proto3" json:"in_force,omitempty"` // for a partition, if it succeeds
 	// or it has been carried out, and waits for groups to acknowledge its rows.
 	Response      *request.Response `protobuf:"bytes,9,opt,name=response,proto3" json:"response,omitempty"`
 	Owners        []uint32          `protobuf:"varint,10,rep,packed,name=owners,proto3" json:"owners,omitempty"`
@@ -1645,6 +1670,13 @@ func (x *Pending) GetCompiling() []uint32 {
 func (x *Pending) GetMigration() *request.Command {
 	if x != nil {
 		return x.Migration
+	}
+	return nil
+}
+
+func (x *Pending) GetInForce() []*v1.ClassMigration {
+	if x != nil {
+		return x.InForce
 	}
 	return nil
 }
@@ -2235,7 +2267,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xfe\a\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xff\b\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2270,7 +2302,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tmigration\x18\xa4\x03 \x01(\x04R\tmigration\x12\x1b\n" +
 	"\bmigrated\x18\xa5\x03 \x03(\x06R\bmigrated\x12$\n" +
 	"\ralways_listed\x18\xa6\x03 \x01(\bR\falwaysListed\x12$\n" +
-	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\x12\x15\n" +
+	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\x12$\n" +
+	"\rimported_runs\x18\xa8\x03 \x03(\x06R\fimportedRuns\x12$\n" +
+	"\rhistory_known\x18\xa9\x03 \x01(\bR\fhistoryKnown\x123\n" +
+	"\x15module_before_revival\x18\xaa\x03 \x01(\fR\x13moduleBeforeRevival\x12\x15\n" +
 	"\x05edits\x18\xc0\f \x03(\x04R\x05edits\x12\x1e\n" +
 	"\n" +
 	"edits_from\x18\xc1\f \x01(\x04R\teditsFrom\"\xb1\x02\n" +
@@ -2319,7 +2354,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\x97\x04\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\xd0\x04\n" +
 	"\aPending\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x06askers\x18\x02 \x03(\v2\x16.meridian.record.AskerR\x06askers\x12\x10\n" +
@@ -2329,7 +2364,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\acommand\x18\x06 \x01(\v2\x19.meridian.request.CommandR\acommand\x12\x16\n" +
 	"\x06module\x18\a \x01(\fR\x06module\x12\x1c\n" +
 	"\tcompiling\x18\b \x03(\rR\tcompiling\x128\n" +
-	"\tmigration\x18\xa4\x03 \x01(\v2\x19.meridian.request.CommandR\tmigration\x126\n" +
+	"\tmigration\x18\xa4\x03 \x01(\v2\x19.meridian.request.CommandR\tmigration\x127\n" +
+	"\bin_force\x18\xa5\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\ainForce\x126\n" +
 	"\bresponse\x18\t \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12\x16\n" +
 	"\x06owners\x18\n" +
 	" \x03(\rR\x06owners\x12+\n" +
@@ -2414,8 +2450,9 @@ var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*v1.Explanation)(nil),       // 25: meridian.v1.Explanation
 	(*v1.Refusal)(nil),           // 26: meridian.v1.Refusal
 	(*request.Command)(nil),      // 27: meridian.request.Command
-	(*request.Response)(nil),     // 28: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 29: meridian.v1.Autopilot
+	(*v1.ClassMigration)(nil),    // 28: meridian.v1.ClassMigration
+	(*request.Response)(nil),     // 29: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 30: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	2,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
@@ -2438,17 +2475,18 @@ var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	10, // 17: meridian.record.Pending.askers:type_name -> meridian.record.Asker
 	27, // 18: meridian.record.Pending.command:type_name -> meridian.request.Command
 	27, // 19: meridian.record.Pending.migration:type_name -> meridian.request.Command
-	28, // 20: meridian.record.Pending.response:type_name -> meridian.request.Response
-	11, // 21: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	28, // 22: meridian.record.Memo.response:type_name -> meridian.request.Response
-	9,  // 23: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	29, // 24: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	16, // 25: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	28, // 20: meridian.record.Pending.in_force:type_name -> meridian.v1.ClassMigration
+	29, // 21: meridian.record.Pending.response:type_name -> meridian.request.Response
+	11, // 22: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	29, // 23: meridian.record.Memo.response:type_name -> meridian.request.Response
+	9,  // 24: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	30, // 25: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	16, // 26: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }

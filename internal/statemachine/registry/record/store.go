@@ -35,6 +35,7 @@ const (
 	ModuleQueueKeys            // number: record.Module
 	TenantKeys                 // name: record.Tenant
 	EgressKeys                 // a tenant's name: request.EgressRules
+	MigrationKeys              // a class's name: apiv1.MigrationHistory
 )
 
 // Key makes a key that sorts as its numbers do.

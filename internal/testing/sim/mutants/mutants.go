@@ -83,8 +83,8 @@ var mutants = []mutant{
 	}}},
 	{"query-an-unmigrated-instance", []edit{{
 		"internal/statemachine/host/instances/reader.go",
-		"r.head.migrated < list(migrations).due()",
-		"len(migrations) < 0",
+		"s.next(r.head.migrated) >= 0",
+		"s.places < 0",
 	}}},
 	{"instances-share-their-keys", []edit{{
 		"internal/statemachine/host/instances/instances.go",
@@ -107,9 +107,9 @@ var mutants = []mutant{
 		`false && s.account`,
 	}}},
 	{"skip-an-instances-migration", []edit{{
-		"internal/statemachine/host/instances/migrations.go",
-		`s.head.migrated >= s.migrations {`,
-		`s.head.migrated >= s.migrations || s.Upgrade == nil {`,
+		"internal/statemachine/host/instances/scope.go",
+		`case !s.isNew && summary.next(s.head.migrated) >= 0:`,
+		`case false:`,
 	}}},
 	{"one-session-for-all-instances", []edit{{
 		"internal/gateway/router/instances.go",

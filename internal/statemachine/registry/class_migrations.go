@@ -1,0 +1,156 @@
+package registry
+
+import (
+	"bytes"
+	"slices"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/migrations"
+	"meridian/internal/statemachine/registry/record"
+)
+
+// The registry keeps each class's migrations.History, and a partition gets its module and its plan together: in its row, or in the order
+// to try a migration. A migration enters the history only when a partition has answered that its trial has passed. So whatever a partition
+// has missed, by a revival or an upgrade that was cut short, its next upgrade makes it like the others.
+//
+// The history of a class that was imported, or deployed by format 27, is in its partitions. Its first upgrade brings that here.
+
+// partitionsBeside returns all partitions of one's class.
+func (r *Registry) partitionsBeside(s *record.Service) []*record.Service {
+	class, _ := grid.ClassOf(s.Address)
+	return r.partitions(class)
+}
+
+func (r *Registry) knowsHistory(s *record.Service) bool {
+	return s.Class != nil && r.partitionsBeside(s)[0].HistoryKnown
+}
+
+func historyOfClassKey(s *record.Service) []byte {
+	class, _ := grid.ClassOf(s.Address)
+	return record.NamedKey(record.MigrationKeys, class)
+}
+
+func (r *Registry) historyOfClass(s *record.Service) migrations.History {
+	h := migrations.New()
+	r.records.Get(historyOfClassKey(s), h.MigrationHistory)
+	return h
+}
+
+// beginHistory takes any partition of a class.
+func (r *Registry) beginHistory(s *record.Service, h migrations.History) {
+	first := r.partitionsBeside(s)[0]
+	first.HistoryKnown = true
+	r.records.Put(record.Key(record.ServiceKeys, uint64(first.Id)), first)
+	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
+}
+
+// dropHistory follows the deletion of a partition.
+func (r *Registry) dropHistory(s *record.Service) {
+	if r.knowsHistory(s) && !slices.ContainsFunc(r.partitionsBeside(s), func(p *record.Service) bool { return !p.Deleted }) {
+		r.records.Delete(historyOfClassKey(s))
+	}
+}
+
+// adoptHistory takes what an upgrade says that the partitions have recorded, unless the registry knows already.
+func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory) error {
+	if told == nil || s.Class == nil || r.knowsHistory(s) {
+		return nil
+	}
+	if err := (migrations.History{MigrationHistory: told}).Check(); err != nil {
+		return invalid("%v", err)
+	}
+	h := migrations.New()
+	h.Merge(migrations.History{MigrationHistory: told})
+	for _, p := range r.partitionsBeside(s) {
+		if _, known := h.Of(p.Module); !p.Deleted && (!known || p.Migration != 0) {
+			return conflict("nothing was changed, since %q is being upgraded, or has been since its migrations were read: try again", p.Address)
+		}
+	}
+	r.recallModules(h, r.partitionsBeside(s)[0])
+	r.beginHistory(s, h)
+	return nil
+}
+
+// recallModules adds the modules that a partition's earlier rows show to have brought a migration. Format 27's lists name only some.
+func (r *Registry) recallModules(h migrations.History, s *record.Service) {
+	for then := range record.Each[record.Service](r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, r.state.Version)) {
+		if _, known := h.Of(then.Module); known || len(then.Migrated) == 0 {
+			continue
+		}
+		for _, m := range h.Modules {
+			plan := h.At(m.InForce)
+			if i := slices.Index(plan.Runs(), then.Migrated[len(then.Migrated)-1]); i >= 0 {
+				h.Record(then.Module, plan[:i+1])
+				break
+			}
+		}
+	}
+}
+
+// planUpgrade returns what is to be in force in a partition after an upgrade.
+func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migrations.Plan, error) {
+	h, run := r.historyOfClass(s), migrationRun(u)
+	if u.Migration != "" && u.Again == "" && h.HasForgotten() && migrations.Plan(h.Migrations).Repeated(run) == 0 {
+		return nil, conflict("nothing was changed, since some instances may have run the migration %q already: an earlier release has forgotten the name of one "+
+			"that was taken back. If this is another, add --again with any label. If it is that one, first make it pass over the data that has the new form", u.Migration)
+	}
+	plan := h.Next(nil, u.Module.Hash, u.Migration, run)
+	if _, known := h.Of(u.Module.Hash); known {
+		return plan, fits(h, plan)
+	}
+	// A new module inherits the present plan. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
+	var first []byte
+	seen := map[string]bool{}
+	for _, p := range r.partitionsBeside(s) {
+		module := p.Module
+		if p.ModuleBeforeRevival != nil {
+			module = p.ModuleBeforeRevival
+		}
+		if p.Deleted || seen[string(module)] {
+			continue
+		}
+		seen[string(module)] = true
+		present, known := h.Of(module)
+		if next := h.Next(present, u.Module.Hash, u.Migration, run); known && first == nil {
+			first, plan = module, next
+		} else if known && !next.Equal(plan) {
+			others, _ := h.Of(first)
+			return nil, conflict("nothing was changed, since new code could follow either of two modules that the class's partitions have: %x with %v, or %x with %v. "+
+				"First upgrade the class to the one that you mean", first, others, module, present)
+		}
+	}
+	return plan, fits(h, plan)
+}
+
+func fits(h migrations.History, plan migrations.Plan) error {
+	if err := h.Fits(plan); err != nil {
+		return conflict("%v", err)
+	}
+	return nil
+}
+
+// notePlan comes before a partition gets the module of an upgrade that has succeeded. It returns what its row is to say.
+func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan migrations.Plan) *control.InForce {
+	switch {
+	case s.Class == nil:
+		return nil
+	case forRevival(s, u): // the backup has the plan that goes with its data
+		if s.ModuleBeforeRevival == nil && !bytes.Equal(s.Module, u.Module.Hash) {
+			s.ModuleBeforeRevival = s.Module
+		}
+		return nil
+	}
+	if s.ModuleBeforeRevival = nil; !r.knowsHistory(s) {
+		return nil
+	}
+	h := r.historyOfClass(s)
+	plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
+	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
+	return &control.InForce{Migrations: plan}
+}
+
+func forRevival(s *record.Service, u *apiv1.UpgradeRequest) bool {
+	return u.Revival && s.Revivals > 0 && u.Migration == ""
+}
