@@ -62,3 +62,20 @@ func TestDestroyEndsAReplyThatItsOwnHandlerHasDeferred(t *testing.T) {
 		}
 	}
 }
+
+// P4327.
+func TestAbandonTakesAClass(t *testing.T) {
+	g := sdktest.New()
+	g.DeployClass("room", sdk.Service{Calls: sdk.Calls{
+		"wait": func(c *sdk.Context, _ []byte) ([]byte, error) { c.Defer(); return nil, nil },
+		"ask":  func(c *sdk.Context, to []byte) ([]byte, error) { return nil, c.Send(string(to), "wait", nil) },
+	}})
+	for _, to := range []string{"room@b", "room@c", "room@d"} {
+		if _, err := g.Call("room@a", "ask", to); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if one, rest := g.Abandon("room@b", 0), g.Abandon("room", 0); one != 1 || rest != 2 {
+		t.Errorf("the instance's address has ended %d, and the class's name %d", one, rest)
+	}
+}

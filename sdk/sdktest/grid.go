@@ -6,6 +6,7 @@
 //
 //   - There is no limit on fuel, memory, call depth or stored bytes, and nothing is refused for load.
 //   - Package variables are not put back after each message, and the files, network and time zone are the machine's.
+//   - Two services are the same code if their handlers have the same names and come from the same lines of source.
 //   - A handler that fails is not tried again: see Grid.Failures.
 package sdktest
 

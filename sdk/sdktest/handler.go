@@ -13,14 +13,13 @@ import (
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
-	grid      *Grid
-	service   *service
-	caller    caller
-	answer    answer       // of the current call, until it is deferred
-	fired     *timer       // the one whose handler this is
-	cancelled []string     // timers' names
-	doomed    []uint64     // the tickets that were open at the last Destroy
-	response  sdk.Response // of the request whose outcome this is
+	grid     *Grid
+	service  *service
+	caller   caller
+	answer   answer       // of the current call, until it is deferred
+	fired    *timer       // the one whose handler this is
+	doomed   []uint64     // the tickets that were open at the last Destroy
+	response sdk.Response // of the request whose outcome this is
 
 	// These are queued if the handler succeeds.
 	calls, ownReply, replies []func()

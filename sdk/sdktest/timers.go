@@ -36,7 +36,6 @@ func (h *handling) CancelTimer(name string) {
 	h.limit("a name", len(name), maxName)
 	h.countTimerChange()
 	delete(h.timers, name)
-	h.cancelled = append(h.cancelled, name)
 }
 
 func (h *handling) newTimer(at int64, method string, body []byte) timer {

@@ -1192,8 +1192,8 @@ type Row struct {
 	Owners    []uint32               `protobuf:"varint,370,rep,packed,name=owners,proto3" json:"owners,omitempty"` // all groups that have had it, once it has moved
 	Deed      []byte                 `protobuf:"bytes,371,opt,name=deed,proto3" json:"deed,omitempty"`             // for a new owner: see Deed
 	Class     *v1.Class              `protobuf:"bytes,670,opt,name=class,proto3" json:"class,omitempty"`           // only in the row of a class's first partition
-	// For the owner. In the row of a partition's upgrade: those that go with the module.
-	// In that of an import or a revival: those that the service counts as having run, unless a backup has its data.
+	// For the owner, in the row of an upgrade, an import or a revival. For a partition: those that go with the module.
+	// For another service: those that it counts as having run, unless a backup has its data.
 	InForce       *InForce `protobuf:"bytes,420,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1327,10 +1327,11 @@ func (x *Row) GetInForce() *InForce {
 	return nil
 }
 
-// InForce has migrations in the order in which they run.
+// InForce has migrations in the order in which they run. A partition's instances are spared one that has no name.
 type InForce struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Migrations    []*v1.ClassMigration   `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	OnlyIfEmpty   bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"` // they don't hold for data from a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1371,13 @@ func (x *InForce) GetMigrations() []*v1.ClassMigration {
 		return x.Migrations
 	}
 	return nil
+}
+
+func (x *InForce) GetOnlyIfEmpty() bool {
+	if x != nil {
+		return x.OnlyIfEmpty
+	}
+	return false
 }
 
 // Owners has a group begin to check who speaks for a service: see host/deeds.go.
@@ -8480,11 +8488,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
 	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\x12)\n" +
 	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x125\n" +
-	"\bin_force\x18\xa4\x03 \x01(\v2\x19.meridian.control.InForceR\ainForce\"F\n" +
+	"\bin_force\x18\xa4\x03 \x01(\v2\x19.meridian.control.InForceR\ainForce\"j\n" +
 	"\aInForce\x12;\n" +
 	"\n" +
 	"migrations\x18\x01 \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
-	"migrations\"\x85\x01\n" +
+	"migrations\x12\"\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\x85\x01\n" +
 	"\x06Owners\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12>\n" +

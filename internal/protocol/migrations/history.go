@@ -30,10 +30,16 @@ const (
 type Plan []*apiv1.ClassMigration
 
 // Has reports whether the plan has exactly this run.
-func (p Plan) Has(run uint64) bool { return p.index(run) >= 0 }
+func (p Plan) Has(run uint64) bool {
+	return slices.ContainsFunc(p, func(m *apiv1.ClassMigration) bool { return m.Run == run })
+}
 
-func (p Plan) index(run uint64) int {
-	return slices.IndexFunc(p, func(m *apiv1.ClassMigration) bool { return m.Run == run })
+func (p Plan) placesByRun() map[uint64]int {
+	places := make(map[uint64]int, len(p))
+	for i, m := range slices.Backward(p) {
+		places[m.Run] = i
+	}
+	return places
 }
 
 // Repeated returns the run that an upgrade's would repeat, or 0. See grid.RepeatsMigration.
@@ -48,10 +54,10 @@ func (p Plan) Repeated(run uint64) uint64 {
 
 // Plus appends those that the plan lacks, and takes the names that it lacks.
 func (p Plan) Plus(more ...*apiv1.ClassMigration) Plan {
-	p = slices.Clone(p)
+	p, places := slices.Clone(p), p.placesByRun()
 	for _, m := range more {
-		if i := p.index(m.Run); i < 0 {
-			p = append(p, m)
+		if i, has := places[m.Run]; !has {
+			places[m.Run], p = len(p), append(p, m)
 		} else if p[i].Name == "" {
 			p[i] = m
 		}
@@ -99,7 +105,10 @@ func New() History { return History{new(apiv1.MigrationHistory)} }
 
 var errMalformed = errors.New("the history of the class's migrations is malformed")
 
-// Check is for a history that has come from outside. A partition's may list more than a class can have, since it keeps those of an import.
+// MaxListed is more than a class may have, since a partition also keeps those that it had in a backup of another history.
+const MaxListed = 4 * grid.MaxClassMigrations
+
+// Check is for a history that has come from outside.
 func (h History) Check() error {
 	inForce := 0
 	for _, m := range h.Modules {
@@ -109,10 +118,15 @@ func (h History) Check() error {
 		}
 	}
 	longName := func(m *apiv1.ClassMigration) bool { return len(m.Name) > grid.MaxMethodBytes }
-	if len(h.Modules) > maxModules || inForce > maxInForce || len(h.Migrations) > 4*grid.MaxClassMigrations || slices.ContainsFunc(h.Migrations, longName) {
+	if len(h.Modules) > maxModules || inForce > maxInForce || len(h.Migrations) > MaxListed || slices.ContainsFunc(h.Migrations, longName) {
 		return errMalformed
 	}
 	return nil
+}
+
+// Knows reports whether the class has run a module.
+func (h History) Knows(module []byte) bool {
+	return slices.ContainsFunc(h.Modules, func(m *apiv1.MigrationHistory_Module) bool { return bytes.Equal(m.Hash, module) })
 }
 
 // Of returns a module's plan, and whether the class has run that module.
@@ -164,8 +178,9 @@ func (h History) Fits(p Plan) error {
 // Record gives a module a plan, and returns the places of that. No migration ever changes its place.
 func (h History) Record(module []byte, p Plan) (places []uint32) {
 	h.list(p)
+	byRun := Plan(h.Migrations).placesByRun()
 	for _, m := range p {
-		places = append(places, uint32(Plan(h.Migrations).index(m.Run)))
+		places = append(places, uint32(byRun[m.Run]))
 	}
 	h.Modules = slices.DeleteFunc(h.Modules, func(m *apiv1.MigrationHistory_Module) bool { return bytes.Equal(m.Hash, module) })
 	h.Modules = append(h.Modules, &apiv1.MigrationHistory_Module{Hash: slices.Clone(module), InForce: places})

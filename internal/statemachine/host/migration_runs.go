@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/host/modules"
 	"meridian/internal/statemachine/host/record"
 	"meridian/internal/storage/store"
@@ -16,8 +19,8 @@ import (
 var (
 	// migratedKey holds a module's hash, which nothing reads any more, and then each run.
 	migratedKey = []byte{record.TagMigrated}
-	// bornWithKey holds a plan while a revival loads the service. If the service turns out to begin empty, it is born with that.
-	bornWithKey = []byte{record.TagMigrated, 0}
+	// inForceKey holds a row's module and control.InForce, while a revival loads the service. No data may be written until then.
+	inForceKey = []byte{record.TagMigrated, 0}
 )
 
 // readRuns takes the value under migratedKey.
@@ -49,27 +52,28 @@ func (s *service) setModule(module modules.Hash, inForce *control.InForce) {
 	switch {
 	case s.deleted:
 	case s.phase() == awaitingBackup && inForce != nil:
-		s.writeRecord(bornWithKey, appendPlan(nil, inForce.Migrations))
+		s.writeRecord(inForceKey, control.Append(slices.Clone(module[:]), inForce))
 	case s.partition && !s.partial() && (module != s.module || inForce != nil) && s.module != modules.Hash{}:
 		s.switchRoster(module, inForce)
 	}
 	s.module, s.unsaved = module, true
 }
 
-// settleMigrations ends a revival's loading. A service that the backup lacks begins with its latest code, which writes data of the
-// latest form. One that waits for its import again will have the export's data.
+// settleMigrations ends a revival's loading, and takes the migrations that the registry has named. A service that the backup lacks
+// begins with its latest code, which writes data of the latest form. One that waits for its import again will have the export's data.
 func (s *service) settleMigrations(beginsEmpty, awaitsImport bool) {
-	value, found := s.records.Get(bornWithKey)
+	value, found := s.records.Get(inForceKey)
 	if !found {
 		return
 	}
-	plan := readPlan(value)
-	s.records.Erase(bornWithKey, store.SumOf(bornWithKey, value))
-	if s.partition && beginsEmpty {
-		roster, _, _, _ := s.rosterAfter(&migrationOrder{module: s.module, plan: plan, isInForce: true})
+	inForce, sameModule := new(control.InForce), modules.Hash(value) == s.module
+	_ = proto.Unmarshal(value[len(s.module):], inForce) // a group has written it
+	s.records.Erase(inForceKey, store.SumOf(inForceKey, value))
+	if s.partition && sameModule && !awaitsImport && (beginsEmpty || !inForce.OnlyIfEmpty) {
+		roster, _, _, _ := s.rosterAfter(&migrationOrder{module: s.module, plan: inForce.Migrations, isInForce: true})
 		s.storeRoster(roster)
 	} else if !s.partition && (beginsEmpty || awaitsImport) {
-		s.setMigrationRuns(plan.Runs())
+		s.setMigrationRuns(migrations.Plan(inForce.Migrations).Runs())
 	}
 }
 

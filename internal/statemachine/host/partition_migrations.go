@@ -51,11 +51,10 @@ func (s *service) rosterAfter(order *migrationOrder) (roster instances.Roster, r
 	plan := order.plan
 	if !order.isInForce {
 		plan = records.Next(records.InForce, order.module[:], "", 0).Plus(order.plan...)
-		records.Spare(slices.DeleteFunc(slices.Clone(order.plan), func(m *apiv1.ClassMigration) bool { return m.Name != "" }))
 		plan = records.With(plan, string(order.method), order.run)
-	}
-	if err := records.Fits(plan); err != nil && !order.isInForce {
-		return nil, 0, false, err
+		if err := records.Fits(plan); err != nil {
+			return nil, 0, false, err
+		}
 	}
 	run = plan.Repeated(order.run)
 	ranBefore = run != 0 && migrations.Plan(records.Migrations).Has(run)

@@ -58,16 +58,17 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 	if told == nil || s.Class == nil || r.knowsHistory(s) {
 		return nil
 	}
-	if err := (migrations.History{MigrationHistory: told}).Check(); err != nil {
+	seen := migrations.History{MigrationHistory: told}
+	if err := seen.Check(); err != nil {
 		return invalid("%v", err)
 	}
-	h := migrations.New()
-	h.Merge(migrations.History{MigrationHistory: told})
 	for _, p := range r.partitionsBeside(s) {
-		if _, known := h.Of(p.Module); !p.Deleted && (!known || p.Migration != 0) {
+		if !p.Deleted && (!seen.Knows(p.Module) || p.Migration != 0) {
 			return conflict("nothing was changed, since %q is being upgraded, or has been since its migrations were read: try again", p.Address)
 		}
 	}
+	h := migrations.New()
+	h.Merge(seen)
 	r.recallModules(h, r.partitionsBeside(s)[0])
 	r.beginHistory(s, h)
 	return nil
@@ -76,7 +77,7 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 // recallModules adds the modules that a partition's earlier rows show to have brought a migration. Format 27's lists name only some.
 func (r *Registry) recallModules(h migrations.History, s *record.Service) {
 	for then := range record.Each[record.Service](r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, r.state.Version)) {
-		if _, known := h.Of(then.Module); known || len(then.Migrated) == 0 {
+		if h.Knows(then.Module) || len(then.Migrated) == 0 {
 			continue
 		}
 		for _, m := range h.Modules {
@@ -97,7 +98,7 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 			"that was taken back. If this is another, add --again with any label. If it is that one, first make it pass over the data that has the new form", u.Migration)
 	}
 	plan := h.Next(nil, u.Module.Hash, u.Migration, run)
-	if _, known := h.Of(u.Module.Hash); known {
+	if h.Knows(u.Module.Hash) {
 		return plan, fits(h, plan)
 	}
 	// A new module inherits the present plan. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
@@ -136,18 +137,35 @@ func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan mig
 	switch {
 	case s.Class == nil:
 		return nil
-	case forRevival(s, u): // the backup has the plan that goes with its data
+	case forRevival(s, u):
 		if s.ModuleBeforeRevival == nil && !bytes.Equal(s.Module, u.Module.Hash) {
 			s.ModuleBeforeRevival = s.Module
 		}
-		return nil
+		return r.planOfRevival(s, u.Module.Hash)
 	}
 	if s.ModuleBeforeRevival = nil; !r.knowsHistory(s) {
+		if len(u.Missed) > 0 && u.Missed[0].Name == "" {
+			s.Spared, s.SparedWith = r.latestRuns(migrations.Plan(u.Missed).Runs()), s.Module
+		}
 		return nil
 	}
 	h := r.historyOfClass(s)
 	plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
 	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
+	return &control.InForce{Migrations: plan}
+}
+
+// planOfRevival returns nil if the history lacks the module. The backup may be from before the partition was spared some migrations.
+func (r *Registry) planOfRevival(s *record.Service, module []byte) *control.InForce {
+	plan, known := r.historyOfClass(s).Of(module)
+	if !known {
+		return nil
+	}
+	for i, m := range plan {
+		if bytes.Equal(module, s.SparedWith) && slices.Contains(s.Spared, m.Run) {
+			plan[i] = &apiv1.ClassMigration{Run: m.Run}
+		}
+	}
 	return &control.InForce{Migrations: plan}
 }
 

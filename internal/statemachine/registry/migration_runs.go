@@ -53,14 +53,14 @@ func (r *Registry) latestRuns(runs []uint64) []uint64 {
 
 // bornWith returns the migrations that a new import counts as having run, and a revived service if its backup lacks it. It is nil for none.
 func (r *Registry) bornWith(s *record.Service) *control.InForce {
-	plan := migrations.Nameless(s.Migrated)
-	if s.Export != "" || s.UnnamedImport {
-		plan = migrations.Nameless(s.ImportedRuns)
-	} else if r.knowsHistory(s) {
-		plan, _ = r.historyOfClass(s).Of(s.Module)
+	runs := s.Migrated
+	if r.knowsHistory(s) {
+		return r.planOfRevival(s, s.Module)
+	} else if s.Export != "" || s.UnnamedImport {
+		runs = s.ImportedRuns
 	}
-	if len(plan) == 0 {
+	if len(runs) == 0 {
 		return nil
 	}
-	return &control.InForce{Migrations: plan}
+	return &control.InForce{Migrations: migrations.Nameless(runs), OnlyIfEmpty: true}
 }

@@ -282,3 +282,23 @@ func TestCallsToManyInstancesLeaveFewSessions(t *testing.T) {
 		return len(top.Msg.Services) == 2
 	})
 }
+
+// P4314.
+func TestARevivedClassIsUpgradedAndExportedBeforeItsResume(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	u := newKeeperUser(t)
+	u.run("deploy ./keeper/v1 --class box --partitions 4")
+	u.fillKeepers("box", "")
+	u.run("backup backups")
+	u.run("upgrade ./keeper/v2 --class box --migrate rename")
+	u.fault("kill", "1")
+	u.run("revive 1 backups --yes")
+	u.fails("export box box.export --data-only", "meridian upgrade --class")
+	u.run("upgrade ./keeper/v2 --class box")
+	u.run("export box box.export --data-only")
+	u.run("import box.export --address copy")
+	u.expectKeepers("copy", " migrated")
+	u.mentions("revive 1 --resume --address box", "Resumed 2 services")
+	u.expectKeepers("box", " migrated")
+}

@@ -109,6 +109,9 @@ func (m *migrationModel) revive(part int, backup []modelPart) {
 	switch p := &m.parts[part]; {
 	case backup != nil:
 		*p = (&migrationModel{parts: backup}).backUp()[part]
+		if set, known := m.inForce[p.module]; known && !m.plain {
+			p.inForce, p.seen[p.module] = set, set
+		}
 	case m.plain:
 		p.diaries = map[string]diary{"": {has: m.everRun}}
 	default:

@@ -50,25 +50,31 @@ func (l list27) summary() summary {
 	return s
 }
 
-func (l list27) history() migrations.History {
-	h := migrations.New()
-	var before migrations.Plan
+func (l list27) migrations() (all migrations.Plan) {
 	for i := range l.len() {
-		m := &apiv1.ClassMigration{Name: strings.ToValidUTF8(string(l.name(i)), "?"), Run: l.run(i)}
-		if h.Migrations = append(h.Migrations, m); m.Run == 0 {
+		all = append(all, &apiv1.ClassMigration{Name: strings.ToValidUTF8(string(l.name(i)), ""), Run: l.run(i)})
+	}
+	return all
+}
+
+// recordModules takes a history with the list's migrations. It adds the modules that the last of them name.
+func (l list27) recordModules(h migrations.History) {
+	var before migrations.Plan
+	for i, m := range h.Migrations {
+		if m.Run == 0 {
 			continue
 		}
-		if left := l.module(i, leftAt); left != nil {
+		isRecent, left, backFrom := l.len()-i <= keptModules, l.module(i, leftAt), l.module(i, backFromAt)
+		if isRecent && left != nil {
 			h.Record(left, before)
 		}
-		if backFrom := l.module(i, backFromAt); backFrom != nil {
+		if backFrom == nil {
+			before = append(before, m)
+		} else if isRecent {
 			h.Record(backFrom, before.Plus(m))
-		} else {
-			before = before.Plus(m)
 		}
 	}
-	return h
 }
 
 // ReadMissed27 decodes the migrations in an order of format 27, which are records of such a list.
-func ReadMissed27(records []byte) migrations.Plan { return list27(records).history().Migrations }
+func ReadMissed27(records []byte) migrations.Plan { return list27(records).migrations() }

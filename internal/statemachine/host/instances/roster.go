@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/migrations"
 	"meridian/internal/protocol/wire"
@@ -61,13 +62,12 @@ type summary struct {
 }
 
 func (r Roster) summary() (s summary, err error) {
-	rest, marked := bytes.CutPrefix(r, rosterMark)
-	if !marked {
+	if !r.isMarked() {
 		return list27(r).summary(), nil
 	}
-	v := wire.Read(rest)
+	v := wire.Read(r[len(rosterMark):])
 	s = summary{v.Count(), v.Bytes(), placeSet(v.Bytes()), v.Rest()}
-	if v.Err() != nil || len(s.inForce)%2 != 0 {
+	if v.Err() != nil || len(s.inForce)%2 != 0 || s.len() > s.places || s.places > migrations.MaxListed {
 		return summary{}, errBadRoster
 	}
 	for i := range s.len() {
@@ -126,43 +126,45 @@ type Records struct {
 
 // Read takes the module that the partition has.
 func (r Roster) Read(module []byte) (*Records, error) {
-	records, s, err := r.read()
-	if err == nil {
-		records.Record(module, records.InForce)
-		records.spared = s.spared
+	h, s, err := r.read()
+	if err != nil {
+		return nil, err
 	}
-	return records, err
-}
-
-func (r Roster) read() (*Records, summary, error) {
-	s, err := r.summary()
-	records := &Records{History: migrations.New()}
-	if !bytes.HasPrefix(r, rosterMark) {
-		records.History = list27(r).history()
-	} else if err != nil || proto.Unmarshal(s.history, records.MigrationHistory) != nil {
-		return nil, s, errBadRoster
+	if !r.isMarked() {
+		list27(r).recordModules(h)
 	}
-	if records.Check() != nil || len(records.Migrations) != s.places {
-		return nil, s, errBadRoster
-	}
+	var inForce migrations.Plan
 	for i := range s.len() {
-		if m := records.Migrations[s.at(i)]; m.Run != 0 {
-			records.InForce = records.InForce.Plus(m)
+		if m := h.Migrations[s.at(i)]; m.Run != 0 {
+			inForce = append(inForce, m)
 		}
 	}
-	return records, s, nil
+	return &Records{h, h.At(h.Record(module, migrations.Plan{}.Plus(inForce...))), s.spared}, nil
 }
 
-// Spare has the instances that exist count as having run some migrations, unless the partition knows of those already.
-// It must be followed by Roster, with a plan that has them.
-func (r *Records) Spare(runs migrations.Plan) {
+func (r Roster) isMarked() bool { return bytes.HasPrefix(r, rosterMark) }
+
+func (r Roster) read() (migrations.History, summary, error) {
+	h := migrations.New()
+	s, err := r.summary()
+	if !r.isMarked() {
+		h.Migrations = list27(r).migrations()
+	} else if err != nil || proto.Unmarshal(s.history, h.MigrationHistory) != nil || h.Check() != nil || len(h.Migrations) != s.places {
+		return h, s, errBadRoster
+	}
+	return h, s, nil
+}
+
+// spare has the instances that exist count as having run some migrations, unless the partition knows of those already.
+func (r *Records) spare(runs migrations.Plan) {
 	before := len(r.Migrations)
 	r.Migrations = migrations.Plan(r.Migrations).Plus(runs...)
 	r.spared = placesBelow(len(r.Migrations), func(place int) bool { return place >= before || r.spared.has(place) })
 }
 
-// Roster returns the partition's, once it has a module and a plan.
+// Roster returns the partition's, once it has a module and a plan. Its instances are spared the migrations in that which have no name.
 func (r *Records) Roster(module []byte, plan migrations.Plan) Roster {
+	r.spare(slices.DeleteFunc(slices.Clone(plan), func(m *apiv1.ClassMigration) bool { return m.Name != "" }))
 	var inForce []byte
 	for _, place := range r.Record(module, plan) {
 		inForce = binary.BigEndian.AppendUint16(inForce, uint16(place))

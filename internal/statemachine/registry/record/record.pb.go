@@ -878,6 +878,8 @@ type Service struct {
 	ImportedRuns        []uint64               `protobuf:"fixed64,424,rep,packed,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`               // see v1.NewService.migrated
 	HistoryKnown        bool                   `protobuf:"varint,425,opt,name=history_known,json=historyKnown,proto3" json:"history_known,omitempty"`                       // in a class's first partition: the store has the class's v1.MigrationHistory
 	ModuleBeforeRevival []byte                 `protobuf:"bytes,426,opt,name=module_before_revival,json=moduleBeforeRevival,proto3" json:"module_before_revival,omitempty"` // of a partition that a revival has given older code, until its next upgrade
+	Spared              []uint64               `protobuf:"fixed64,427,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                               // the runs that a partition has been spared,
+	SparedWith          []byte                 `protobuf:"bytes,428,opt,name=spared_with,json=sparedWith,proto3" json:"spared_with,omitempty"`                              // since its data had the new form with this module
 	Edits               []uint64               `protobuf:"varint,1600,rep,packed,name=edits,proto3" json:"edits,omitempty"`                                                 // the versions of its latest upgrades and audiences, oldest first: see registry/history.go
 	EditsFrom           uint64                 `protobuf:"varint,1601,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`                               // its module and audience before this version are forgotten
 	unknownFields       protoimpl.UnknownFields
@@ -1148,6 +1150,20 @@ func (x *Service) GetHistoryKnown() bool {
 func (x *Service) GetModuleBeforeRevival() []byte {
 	if x != nil {
 		return x.ModuleBeforeRevival
+	}
+	return nil
+}
+
+func (x *Service) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+func (x *Service) GetSparedWith() []byte {
+	if x != nil {
+		return x.SparedWith
 	}
 	return nil
 }
@@ -2267,7 +2283,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
-	"\atenants\x18F \x03(\tR\atenants\"\xff\b\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\xba\t\n" +
 	"\aService\x12\x1b\n" +
 	"\brevivals\x18\xd4\x02 \x01(\rR\brevivals\x12\"\n" +
 	"\frevived_from\x18\xd5\x02 \x01(\rR\vrevivedFrom\x12\x17\n" +
@@ -2305,7 +2321,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rmodule_listed\x18\xa7\x03 \x01(\bR\fmoduleListed\x12$\n" +
 	"\rimported_runs\x18\xa8\x03 \x03(\x06R\fimportedRuns\x12$\n" +
 	"\rhistory_known\x18\xa9\x03 \x01(\bR\fhistoryKnown\x123\n" +
-	"\x15module_before_revival\x18\xaa\x03 \x01(\fR\x13moduleBeforeRevival\x12\x15\n" +
+	"\x15module_before_revival\x18\xaa\x03 \x01(\fR\x13moduleBeforeRevival\x12\x17\n" +
+	"\x06spared\x18\xab\x03 \x03(\x06R\x06spared\x12 \n" +
+	"\vspared_with\x18\xac\x03 \x01(\fR\n" +
+	"sparedWith\x12\x15\n" +
 	"\x05edits\x18\xc0\f \x03(\x04R\x05edits\x12\x1e\n" +
 	"\n" +
 	"edits_from\x18\xc1\f \x01(\x04R\teditsFrom\"\xb1\x02\n" +

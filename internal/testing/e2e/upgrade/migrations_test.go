@@ -158,17 +158,28 @@ func TestTheLastReleasesClassesComeThroughAmidTheirMigrations(t *testing.T) {
 
 	g.fails("--lacking spare", g.present, "%s", d.command("--class young", "2B"))
 	d.upgrade(g.present, "--class young --lacking spare", "2B")
-	for i, got := range d.read("young") {
-		if want := "2" + young[i][1:] + "B"; got != want {
-			t.Errorf("young@k%d has %s, and not %s", i, got, want)
+	checkYoung := func() {
+		t.Helper()
+		for i, got := range d.read("young") {
+			if want := "2" + young[i][1:] + "B"; got != want {
+				t.Errorf("young@k%d has %s, and not %s", i, got, want)
+			}
 		}
 	}
+	checkYoung()
 
 	d.upgrade(g.present, "--address plain", "1A")
 	g.fails("add --again", g.present, "%s", d.command("--address plain", "2A"))
 
 	// Partitions come back with lists of the last release, into classes whose histories the registry has by now.
+	for part := range 3 {
+		if address := fmt.Sprint("young#", part); g.where(address).Group != 1 {
+			g.run(g.present, "move %s --to 1", address)
+		}
+	}
 	d.lose(g.present, 1, backup)
+	d.upgrade(g.present, "--class young", "2")
+	checkYoung()
 	for class, want := range map[string]string{"amid": "3:ABC", "back": "3:A", "cut": "3:A", "behind": "3:AB"} {
 		d.upgrade(g.present, "--class "+class, "3")
 		d.expect(class, want)
