@@ -94,3 +94,5 @@ But the gap is not only the generator's. One replica that shared four full cores
 
 At 25,000 a second, handling a message took replicas about 1.4 times as long. Most of that is waiting for memory: an instance's head and its value are each a look-up that misses the processor's caches, and neither is fetched ahead or queued, as a plain service's are.
 The client and the router each keep a flow for every call, and the checker a record for every instance. So 85% needs all of these: heads fetched ahead, queued writes, and an era that serves a whole class.
+
+The lists of migrations that this page describes have since been [replaced](migrations-by-recorded-facts.md).

@@ -19,6 +19,8 @@ So a row names no module during a migration. The mutant `rows-undo-a-migration` 
 **Left as it is.** A migration doesn't wait for its module to be loaded again, if the group's budget has just unloaded that. The entry then opens it from the machine's cache.
 To wait for both modules at once could last for ever in a group with room for one.
 
+A move no longer waits for a migration that has not begun: see [S4115](bugs/S4115-a-waiting-migration-blocked-moves.md).
+
 ## The model
 
 [`model/migrations_test.go`](../internal/testing/model/migrations_test.go) was written after the code, and found no fault in it: 163,381 states for any four commands, and 1,071,593 for five.

@@ -12,4 +12,6 @@ Beginning a new list in the migration that changes the module was rejected: it m
 
 **What it costs.** One read of the store for each service that gets a module.
 
-**The test.** `TestAServiceForgetsItsMigrationsWhenItsModuleChanges` in `host`.
+**Since [L4005](L4005-a-rebuilt-module-migrated-again.md)** the record is never erased. Such an upgrade is refused until the operator says whether to run its migration again.
+
+**The test.** `TestAServiceRemembersItsMigrationsWhateverItsModule` in `host`.

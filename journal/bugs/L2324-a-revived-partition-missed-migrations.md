@@ -15,6 +15,8 @@ One upgrade for each missed migration would have shown the latest code data that
 A partition that lacks a migration need not be behind. One that is newer than the backup begins empty with the latest code, and its new instances have the new form. It is known by having the code of the
 others, and is marked as spared before any code changes.
 
-**What is left.** If a revived partition had a migration in the backup that was later taken back and replaced, the upgrade is refused for want of that migration. Take the partition back with `--address` first.
+**What that left.** If a revived partition had a migration in the backup that was later taken back and replaced, the upgrade was refused for want of that migration. The comparing of lists also caused L4004, L4006, L4007 and S4118.
 
-**The tests.** `TestOneUpgradeMakesARevivedClassWhole`, `TestAPartitionIsGivenTheMigrationsThatItHasMissed` and `TestWhatAPartitionLacksOfItsClassesMigrations`.
+**The second fix** [replaced it](../migrations-by-recorded-facts.md). The registry keeps the class's history, and any upgrade gives a partition exactly what is in force with its module.
+
+**The tests.** `TestOneUpgradeMakesARevivedClassWhole` and `TestAGridMigratesAsTheModelDoes` in `e2e`, and `TestAnInstanceRunsWhatIsInForceAndNotBehindIt` in `host`.
