@@ -91,6 +91,7 @@ func TestCodeAndDataChangeTogetherOrNotAtAll(t *testing.T) {
 	runs("v2")
 	u.fails(upgrade+strings.Repeat("ab", 32), "has no module")
 	u.fails(upgrade+upgraded.Previous[:12], "all 64 digits")
-	u.mentions(upgrade+upgraded.Previous+" --migrate rename", "To go back")
+	u.fails(upgrade+upgraded.Previous+" --migrate rename", "already", "add --again") // L4005
+	u.mentions(upgrade+upgraded.Previous+" --migrate rename --again back", "To go back")
 	runs("v1")
 }
