@@ -596,7 +596,7 @@ var wideMutants = []mutant{
 	}}},
 	{"delete-nothing-that-is-in-a-move", []edit{{ // S9
 		"internal/statemachine/registry/deploy.go",
-		"r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id))) {\n		_, err = r.still(address)",
-		"r.moves.Of(s.Id) != nil && (moves.Undecided(r.moves.Of(s.Id)) || true)) {\n		_, err = r.still(address)",
+		"r.moves.Of(s.Id) != nil && moves.Undecided(r.moves.Of(s.Id)) {\n		_, err = r.unmoved(address)",
+		"r.moves.Of(s.Id) != nil && (moves.Undecided(r.moves.Of(s.Id)) || true) {\n		_, err = r.unmoved(address)",
 	}}},
 }
