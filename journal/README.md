@@ -140,6 +140,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [requests-to-the-outside](requests-to-the-outside.md): a request as a call, who may send it, and where the rules and secrets are kept.
 - [classes](classes.md): millions of instances in a few services: their keys, their sessions, their turns and their migrations.
 - [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.
+- [migrations by recorded facts](migrations-by-recorded-facts.md): why the registry keeps a class's migrations for each module, and nothing compares lists.
 
 ### Storage
 

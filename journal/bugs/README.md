@@ -576,6 +576,20 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L1892](L1892-a-revival-kept-an-earlier-ones-pages.md): a revival kept the pages of an earlier one.
 - [S1540](S1540-an-import-spoiled-a-revival.md): an operator's import spoiled a revival for good.
 - [L2324](L2324-a-revived-partition-missed-migrations.md): a class's revived partitions missed migrations.
+- [L4002](L4002-a-class-ran-a-migration-twice-after-going-back.md): a class's instance ran a migration twice, if another came after going back.
+- [L4003](L4003-a-class-skipped-a-migration-when-its-module-returned.md): a class returned to a migration's own module, and served unmigrated data.
+- [L4004](L4004-instances-skipped-a-migration-after-failed-upgrades.md): after failed upgrades and a going back, instances skipped a migration.
+- [L4005](L4005-a-rebuilt-module-migrated-again.md): a repeated upgrade migrated again, if the same folder was built otherwise.
+- [L4006](L4006-revived-partitions-ran-a-migration-that-was-taken-back.md): revived partitions ran a migration that was taken back.
+- [L4007](L4007-revived-partitions-were-spared-a-migration.md): revived partitions were spared a migration that they needed.
+- [L4008](L4008-revive-said-to-migrate-a-service-that-began-empty.md): `revive` said to repeat the migration of a service that began empty.
+- [S4115](S4115-a-waiting-migration-blocked-moves.md): a migration that waited for its tenant's quota blocked moves and drains.
+- [S4116](S4116-going-back-a-second-time-shut-instances-out.md): going back a second time shut idle instances out.
+- [S4117](S4117-an-instance-that-missed-two-migrations-never-woke.md): an instance that had missed two migrations never woke.
+- [S4118](S4118-a-misspelt-migration-blocked-a-classs-upgrades.md): a misspelt migration was half applied, and blocked the right upgrade.
+- [P4313](P4313-migrated-instances-unreadable-at-a-full-quota.md): at a full quota of bytes, instances with a pending migration couldn't be read.
+- [P4314](P4314-a-revived-class-could-not-be-exported.md): a revived class couldn't be exported before its resume.
+- [P4327](P4327-sdktest-treated-a-class-differently.md): `sdktest` and a grid differed on abandoning a class's replies, and on going back.
 - [L4011](L4011-a-drill-pruned-the-real-backups.md): a drill pruned the real grid's backups, and `restore` took the drill's.
 - [L4015](L4015-a-classs-export-was-of-no-moment.md): the export of a class held a state that the class never had.
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
