@@ -226,6 +226,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
 - [lost calls on a new group](../lost-calls-on-a-new-group.md): a call that a restore had lost ran again on a group that was added after it.
 - [P920](P920-a-restore-forgot-retired-groups.md): a restored grid forgot which groups had been retired.
+- [P5044](P5044-an-import-kept-destroyed-keys.md): an import kept a destroyed instance's keys.
 
 ## A timeout ran through a fault, or rested on a clock
 

@@ -73,6 +73,10 @@ func (s importer) Run(h sandbox.Host, m *sandbox.Message, _ int64) (used int64, 
 			return errBadImport
 		}
 		used += budgets.RecordWork
+		// An export has no timers. A file that was made by hand can set only so many.
+		if instance, is := instances.Unerased(key[1:], value); is && s.partition && s.timers.Len() < s.shard.limits.MaxTimers.Get() {
+			s.eraseLater(instance)
+		}
 		return h.Put(key[1:], value)
 	})
 	return used, err

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/wire"
 	"meridian/internal/sandbox"
 )
 
@@ -127,4 +129,38 @@ func TestADrawAmongDueTimersCostsTheSameAmongAnyNumber(t *testing.T) {
 	if few, many := costOfEach(100), costOfEach(3000); many > few*5/4 {
 		t.Errorf("a timer is charged %v among 100, and %v among 3,000", few, many)
 	}
+}
+
+// P5044.
+func TestAnImportGoesOnErasingADestroyedInstance(t *testing.T) {
+	g := newClassBench(t)
+	g.put("x", 2000, 10)
+	g.put("y", 1, 10)
+	g.do("x", destroy)
+	g.checkpoint()
+	image, err := g.store.Pin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer image.Close()
+	page, err := Export(image, g.host.rows[partition].service.space, nil, 1<<20)
+	if err != nil || page.Timers != 1 {
+		t.Fatalf("the export has %d timers: %v", page.GetTimers(), err)
+	}
+
+	const imported = partition + 1
+	g.rows(&control.Row{Service: uint32(imported), Address: "copy#0", Epoch: 1, Module: page.Module, Importing: true, Class: g.host.rows[partition].Class})
+	send := func(number uint64, method string, body []byte) {
+		g.calls(1, func(_ uint64, c *grid.ClientCall) {
+			c.To, c.Session, c.Number, c.Method, c.Body = imported, grid.SessionID{0, 1}, number, []byte(method), body
+		})
+		g.drain(nil)
+		g.expect(g.told(), fmt.Sprint(number, " replied"))
+	}
+	send(1, grid.MethodImport, page.Pairs)
+	send(2, grid.MethodOpen, wire.Fixed(nil, page.Digest))
+	for range 10 {
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.host.rows[imported].service.data.Keys, "2") // the other instance's head, and its key
 }

@@ -103,15 +103,22 @@ func makes(key string, p *calls.Pending) bool {
 
 // commitInstance comes before the rest of the commit of an instance's handler.
 func (w *shard) commitInstance(t *handler, e *executor.Effects) {
-	s, eraser := t.service, timers.Name{Text: t.instance}
+	s := t.service
 	if w.instance.Destroyed && s.account.HoldingOf(t.instance).Bytes > 0 {
 		w.forgetInstance(s, t.instance, e.Replies)
 	}
 	if w.instance.EndedTopics() {
 		w.headlines = append(w.headlines, events.OfAll(t.message.Self))
 	}
-	if w.instance.Unerased() && s.timers.Find(eraser) == nil {
-		w.env.Note("instance erased in pages")
+	if w.instance.Unerased() {
+		s.eraseLater(t.instance)
+	}
+}
+
+// eraseLater sets the timer that erases what an instance has destroyed.
+func (s *service) eraseLater(key string) {
+	if eraser := (timers.Name{Text: key}); s.timers.Find(eraser) == nil {
+		s.shard.env.Note("instance erased in pages")
 		s.timers.Set(eraser, timers.Timer{At: s.calendar + 1})
 	}
 }

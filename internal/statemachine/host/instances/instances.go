@@ -68,6 +68,15 @@ func ReadHead(value []byte) (Head, error) {
 
 func (h *Head) unerased() bool { return h.oldest < h.incarnation }
 
+// Unerased reports whether one of a partition's pairs is the head of an instance that still has destroyed keys, and returns that instance's key.
+func Unerased(key, value []byte) (instance string, _ bool) {
+	if end := slices.Index(key, 0); end <= 0 || end != len(key)-1 {
+		return "", false
+	}
+	head, err := ReadHead(value)
+	return string(key[:len(key)-1]), err == nil && head.unerased()
+}
+
 // HeadKey appends the key of an instance's head.
 func HeadKey(b []byte, key string) []byte { return append(append(b, key...), 0) }
 
