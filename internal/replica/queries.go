@@ -64,6 +64,7 @@ func (q *queryDoor) position(round uint64) grid.Position {
 	r := q.r
 	p := grid.Position{Round: round, End: grid.LogEnd{Index: r.log.Last()}, Counts: r.node.Trusted(), Replicas: r.cfg.Replicas}
 	p.End.Term, _ = r.log.Term(p.End.Index)
+	p.Incarnation, p.Roster = r.node.Roster()
 	p.Serves = p.Counts && r.fit() && !r.limits.FeedEntries.Exceeded(r.state.runnable(r.node.Commit()))
 	if l := r.leader; l != nil {
 		p.OpenCut = l.openCut()

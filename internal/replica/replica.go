@@ -218,7 +218,9 @@ func (r *Replica) Close() error {
 		return r.store.Close()
 	}
 	if r.node != nil {
-		*r.cfg.Memory = r.node.Memory()
+		if *r.cfg.Memory = r.node.Memory(); r.cfg.Remember != nil {
+			r.cfg.Remember(*r.cfg.Memory)
+		}
 	}
 	return errors.Join(r.probes.Close(), r.store.Close(), r.log.Close())
 }

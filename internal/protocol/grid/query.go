@@ -67,13 +67,16 @@ type Position struct {
 	OpenCut uint64
 	// Replicas is the size of its group, which the gateway may not know yet.
 	Replicas int
+	// Incarnation is the replica's own. It counts only if no Roster has given its seat to another.
+	Incarnation Incarnation
+	Roster      Roster
 }
 
 // Frame encodes p as a FrameResults.
 func (p Position) Frame() []byte {
-	b := wire.Fixed(append(make([]byte, 0, 32), byte(FrameResults)), p.Round)
+	b := wire.Fixed(append(make([]byte, 0, 40+MaxRosterBytes), byte(FrameResults)), p.Round)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(b, p.End.Term), p.End.Index), p.Counts), p.Serves)
-	return wire.Uint(wire.Uint(b, p.OpenCut), p.Replicas)
+	return p.Roster.Append(wire.Fixed(wire.Uint(wire.Uint(b, p.OpenCut), p.Replicas), uint64(p.Incarnation)))
 }
 
 // ReadPosition takes a FrameResults without its first byte. If the round is 0, that has a ResultHeader next, and no Position.
@@ -82,7 +85,7 @@ func ReadPosition(r *wire.Reader) Position {
 	if round == 0 {
 		return Position{}
 	}
-	return Position{round, LogEnd{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Uint(), int(min(r.Uint(), MaxReplicas))}
+	return Position{round, LogEnd{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Uint(), int(min(r.Uint(), MaxReplicas)), Incarnation(r.Fixed()), ReadRoster(r)}
 }
 
 // A ResultHeader names the verified state from which the Results behind it come. It is zero for those that need none.

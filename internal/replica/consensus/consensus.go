@@ -33,7 +33,7 @@ type Config struct {
 	Vital    bool // other groups' calls wait for it, however little it has to do: see silence.go
 
 	Log    *wal.Log
-	Memory Memory // of the node that last had this log in this process, if any
+	Memory Memory // of the node that last had this log on this machine, if any
 	World  world.World
 	Lane   world.Lane // on which all methods of the Node are called
 	Disk   world.Lane // for flushes
@@ -49,7 +49,9 @@ type Config struct {
 	Hashed func(from int, h StateHash)
 	// Running, if set, reports whether the state machine is at work on an entry, so that its hash will be the next.
 	Running func(index uint64) bool
-	// Failed is called when the log can't be written or read.
+	// Remember, if set, is given each change to the Memory, before any peer can rely on that. It must not call the node.
+	Remember func(Memory)
+	// Failed is called when the log can't be written or read, or with ErrUnseated.
 	Failed func(error)
 	Event  func(name string)
 	// Timeline, if set, records flushes and elections.
@@ -63,6 +65,7 @@ type Node struct {
 	raft     *raft.RawNode
 	peers    []peer // by index; this node's own is unused
 	trust    trust
+	roster   grid.Roster
 	vote     election
 	promise  promise
 	batching batching
@@ -87,18 +90,21 @@ type Node struct {
 	awaited      uint64 // see AwaitCommit
 	acknowledged uint64 // the last index of the last flush
 
-	flushing  bool
-	flushedAt time.Duration // when the last flush began
-	flushTime time.Duration // smoothed
-	lastFlush time.Duration // how long the last took
-	waiting   []*pb.Message // to be delivered once all that is now in the log's view is on disk
+	flushing   bool
+	flushedAt  time.Duration // when the last flush began
+	flushTime  time.Duration // smoothed
+	lastFlush  time.Duration // how long the last took
+	flushed    wal.Mark      // the log's, when that ended
+	remembered Memory        // as Remember last had it
+	waiting    []*pb.Message // to be delivered once all that is now in the log's view is on disk
 }
 
 // A peer is another replica as we last heard of it.
 type peer struct {
 	lifeStatus
-	heardAt time.Duration
-	bornAt  time.Duration // when we first heard of this life, if it was recovering
+	heardAt   time.Duration
+	bornAt    time.Duration // when we first heard of this life, if it was recovering
+	knownSeat grid.Seat     // its own, in the last roster that it sent
 
 	candidate uint64 // the life that last asked for our vote, in a term that was not yet over
 	deaf      bool   // it has campaigned since it last answered us, so it may not hear us
@@ -136,17 +142,15 @@ func indexOf(id uint64) int    { return int(id%learnerIDs) - 1 }
 
 // Found writes the log of a founding member: every founder starts from the same base.
 func Found(log *wal.Log, base uint64) error {
-	log.Reset(base, 1)
-	log.SetState(wal.State{Term: 1, Commit: base})
+	log.Reset(base, foundingTerm)
+	log.SetState(wal.State{Term: foundingTerm, Commit: base})
 	return log.Pending().Flush()
 }
 
 // New starts a node, which trusts nothing that it finds in the log until its Memory or its peers have vouched for it.
 func New(c Config) (*Node, error) {
 	n := &Node{Config: c, peers: make([]peer, c.Replicas)}
-	if n.trust.steady = c.Log.Resume(c.Memory.log); n.trust.steady {
-		n.Event("log remembered")
-	}
+	n.resume()
 	state, _, _ := storage{n}.InitialState()
 	n.term, n.commit = state.GetTerm(), state.GetCommit()
 	messageBytes := c.Limits.MaxMessageBytes.Get()
@@ -167,6 +171,7 @@ func New(c Config) (*Node, error) {
 	n.vote.ledAt = c.World.Elapsed()
 	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*c.Limits.RankGap.Get()
 	n.Distrust()
+	n.remember()
 	return n, nil
 }
 
@@ -404,7 +409,8 @@ func (n *Node) flush() bool {
 			n.flushing, n.trust.healing = false, n.trust.healing && !heals
 			n.lastFlush = n.World.Elapsed() - n.flushedAt
 			n.flushTime += (n.lastFlush - n.flushTime) / 8
-			n.acknowledged = span.Entry
+			n.acknowledged, n.flushed = span.Entry, n.Log.Mark()
+			n.remember()
 			n.deliver(responses)
 			n.admit()
 			n.Changed()

@@ -217,8 +217,9 @@ func (n *Node) onVote(from int, m *pb.Message) {
 	}
 	switch {
 	case m.GetReject():
-		v.vetoed = true
-		n.step(m)
+		if v.vetoed = true; !n.onlyFounded() { // or it would take the voter's term, and seem to have had a part in an election
+			n.step(m)
+		}
 	case ok && current == (round{m.GetType(), m.GetTerm()}):
 		v.grants[from] = grant{m, n.peers[from].lifeStatus}
 		n.countVotes()

@@ -11,6 +11,8 @@ import (
 // that a follower's entries can alias the frame that brought them.
 type envelope struct {
 	lifeStatus
+	roster   grid.Roster
+	begun    bool        // see trust.begun
 	toLife   uint64      // the receiver's, as the sender knows it, or 0
 	stable   uint64      // see stable.go
 	admitted bool        // from a leader: that life's fence is proven
@@ -27,12 +29,13 @@ type envelope struct {
 // parts returns the envelope's frame in two parts. The second is the data of its last entry, which is so not copied for each follower.
 func (e *envelope) parts() (head, rest []byte) {
 	m := e.message
-	size := 96 + 24*len(e.hashes)
+	size := 104 + grid.MaxRosterBytes + 24*len(e.hashes)
 	for _, entry := range m.GetEntries() {
 		size, rest = size+16+len(rest), entry.Data
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.age), e.steady), e.vouched)
+	b = wire.Bool(e.roster.Append(wire.Fixed(b, uint64(e.incarnation))), e.begun)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	b = wire.Uint(wire.Bool(b, e.promised), e.beat)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, e.awaited), e.state), e.expects), len(e.hashes))
@@ -70,8 +73,12 @@ type fields struct {
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
-		lifeStatus: lifeStatus{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), age: logAge(r.Uint()), steady: r.Bool(), vouched: r.Bool()},
-		toLife:     r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
+		lifeStatus: lifeStatus{
+			life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), age: logAge(r.Uint()), steady: r.Bool(), vouched: r.Bool(),
+			incarnation: grid.Incarnation(r.Fixed()),
+		},
+		roster: grid.ReadRoster(&r), begun: r.Bool(),
+		toLife: r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
 		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(), expects: r.Bool(),
 	}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {

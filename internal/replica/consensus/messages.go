@@ -43,7 +43,8 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 	p := &n.peers[to]
 	n.tellVoteTime(m)
 	n.tellApplied(m)
-	e := envelope{lifeStatus: n.trust.lifeStatus, toLife: p.life, stable: n.Stable(), message: m}
+	n.remember()
+	e := envelope{lifeStatus: n.trust.lifeStatus, roster: n.roster, begun: n.hasBegun(), toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
 		e.promised = n.promises()
@@ -58,7 +59,7 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 }
 
 func (n *Node) transmit(to int, m *pb.Message) {
-	if !n.readEntries(m) {
+	if n.trust.ended || !n.readEntries(m) {
 		return
 	}
 	p, e := &n.peers[to], n.envelop(to, m)
@@ -105,6 +106,13 @@ func (n *Node) Receive(from int, content []byte) {
 
 func (n *Node) take(from int, e *envelope) {
 	n.LearnStable(e.stable)
+	if !n.hearRoster(from, e) {
+		return
+	}
+	if e.begun {
+		n.learnOfBeginning()
+	}
+	n.peers[from].knownSeat = e.roster[from]
 	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, e)
 	n.skip(from, e)
@@ -150,7 +158,7 @@ func (n *Node) take(from int, e *envelope) {
 			n.heardLeader(from, m.GetTerm(), e.promised)
 			n.hearApplied(m)
 			n.floor = e.floor
-			if e.admitted && e.toLife == n.trust.life {
+			if e.admitted && e.toLife == n.trust.life && e.roster[n.Self.Index] == n.roster[n.Self.Index] {
 				n.becomeAdmitted()
 			}
 		}

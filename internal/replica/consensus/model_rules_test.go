@@ -18,7 +18,7 @@ type rules struct {
 	admissible                 func(p *peer, proven, match uint64) bool
 	commitsWith                func(*trust, lifeStatus) bool
 
-	// The real code has these eight rules in the order of its statements, so the model restates them.
+	// The real code has these rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
 	repeatsVotes      bool // a voter grants its vote again to the replica that already has it
 	misaddressesVotes bool // a vote goes to the candidate's newest life, and not to the one that asked
@@ -30,6 +30,14 @@ type rules struct {
 	readsFromAnyLife     bool // a gateway takes a read index from replicas that are recovering too
 	dropsMemory          bool // the next build is not handed what its process remembers
 	vouchesForLaterLives bool // an operator's word holds for whatever disk the replica starts on next
+	trustsFoundedDisk    bool // one that is only founded counts as restarted, though the group has had a leader
+
+	countsTheUnseated    bool // an original counts though its copy has the seat
+	fencesTheUnseated    bool // a copy is given a fence before the seat
+	answersHideSeats     bool // only requests carry the roster
+	admissionHidesSeats  bool // a life that is admitted doesn't take its leader's roster
+	forgetsRoster        bool // a replica that is opened again remembers its log, but not the roster
+	readsFromTheUnseated bool // a gateway doesn't read the rosters
 }
 
 func realRules() rules {
@@ -85,6 +93,8 @@ var pastBugs = []mutant{
 			return q.vouched > 0 && q.counted+q.restarted >= majority
 		}))
 	}},
+	{"both copies of a folder count", of(3, budget{campaigns: 1, appends: 2, copies: 1}), func(r *rules) { r.countsTheUnseated = true }},
+	{"a disk that is founded again has its data", of(3, budget{campaigns: 1, foundings: 2}), func(r *rules) { r.trustsFoundedDisk = true }},
 }
 
 // needsNoPowerCut relies on old disks being few, though a majority may be up and only out of touch.
@@ -108,6 +118,7 @@ var deepBugs = []mutant{
 	{"a recovering life holds a fence that is older than it", of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 2}), func(r *rules) {
 		r.holds = func(_ *peer, fence, match uint64) bool { return match >= fence }
 	}},
+	{"an admission brings no news of seats", of(5, budget{campaigns: 1, appends: 2, copies: 1, restarts: 1}), func(r *rules) { r.admissionHidesSeats = true }},
 }
 
 // missingClauses leave out each of the other clauses in turn. journal/consensus-model.md lists those that
@@ -176,4 +187,7 @@ var missingClauses = []mutant{
 	{"the memory is handed over on the disk, and rolls back with it", of(3, budget{campaigns: 1, switches: 1}), func(r *rules) { r.resumesAnyLog = true }},
 	{"a log is remembered though it is old", of(3, budget{campaigns: 1, reopens: 1}), func(r *rules) { r.resumesAnyLog = true }},
 	{"a life is admitted by a fence that is older than it", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) { r.anyFence = true }},
+	{"a copy is admitted without the seat", of(3, budget{campaigns: 1, appends: 2, copies: 1}), func(r *rules) { r.fencesTheUnseated = true }},
+	{"answers bring no news of seats", of(3, budget{campaigns: 1, appends: 2, copies: 1}), func(r *rules) { r.answersHideSeats = true }},
+	{"the roster is not remembered", of(3, budget{campaigns: 1, appends: 2, copies: 1, reopens: 1}), func(r *rules) { r.forgetsRoster = true }},
 }

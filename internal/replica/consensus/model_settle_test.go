@@ -12,10 +12,10 @@ import (
 
 // enough says why the replicas that have given an answer, with the one that asked, are enough, or returns 0.
 // Of a replica that has answered in several lives, the asker may have heard any one.
-func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRule) reason {
+func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRule, v view) reason {
 	var tally func(i int, q quorum) reason
 	tally = func(i int, q quorum) reason {
-		if i == m.replicas {
+		if i == m.processes() {
 			switch {
 			case !rule(q, m.replicas, m.oldDisks, !m.allReturn):
 				return 0
@@ -30,7 +30,7 @@ func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRul
 		}
 		r, answered := &w.replicas[i], false
 		for c := range classes {
-			if i == asker && c == r.class || i != asker && r.answers[c]&answer != 0 {
+			if i == asker && c == r.class || i != asker && v.has(r, c, answer) {
 				answered = true
 				if why := tally(i+1, m.rules.add(q, standings[c])); why != 0 {
 					return why
@@ -50,7 +50,7 @@ func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRul
 // and forgets what can no longer matter, so that more states are equal.
 func (m *groupModel) settle(w *groupState) {
 	var open set // the answers that somebody may still count
-	for i := range m.replicas {
+	for i := range m.processes() {
 		c := w.replicas[i].runs
 		if c == 0 {
 			continue
@@ -70,17 +70,20 @@ func (m *groupModel) settle(w *groupState) {
 			}
 		}
 	}
-	if w.finding == noFinding && m.reading && m.readsStale(w) {
+	if w.finding == noFinding && m.reading && (m.readsStale(w, theOriginal) || w.left.copies < m.budget.copies && m.readsStale(w, theCopy)) {
 		w.finding = staleRead
 	}
 	m.forget(w, open)
 }
 
 // readsStale reports whether some majority would give a gateway a read index below a committed entry: see package readindex.
-// Any log can win that ends no earlier than those of a majority less one.
-func (m *groupModel) readsStale(w *groupState) bool {
+// Any log can win that ends no earlier than those of a majority less one. An original is believed only beside those that have not been told.
+func (m *groupModel) readsStale(w *groupState, without role) bool {
 	var ends []grid.LogEnd
-	for _, r := range w.replicas[:m.replicas] {
+	for _, r := range w.replicas[:m.processes()] {
+		if r.role == without || r.role == absent || without == theCopy && r.told && !m.rules.readsFromTheUnseated {
+			continue
+		}
 		if r.class == counted || m.rules.readsFromAnyLife {
 			ends = append(ends, grid.LogEnd{Term: uint64(w.entries[r.log].term), Index: uint64(bits.OnesCount16(uint16(w.entries[r.log].log & allEntries)))})
 		}
@@ -102,7 +105,7 @@ func (m *groupModel) readsStale(w *groupState) bool {
 // win reports whether a candidate has enough votes, and if so makes it the leader.
 func (m *groupModel) win(w *groupState, candidate int) bool {
 	r := &w.replicas[candidate]
-	why := m.enough(w, candidate, r.runs.bit(), m.rules.enoughVotes)
+	why := m.enoughInSomeView(w, candidate, r.runs.bit(), m.rules.enoughVotes)
 	if why == 0 {
 		return false
 	}
@@ -125,7 +128,7 @@ func (m *groupModel) win(w *groupState, candidate int) bool {
 func (m *groupModel) prove(w *groupState, leader int) {
 	c := w.campaigns[w.replicas[leader].runs]
 	for e := entryID(c.entries.last()); c.entries&^w.proven != 0 && e > 0; e-- {
-		if c.entries&^w.proven&e.bit() != 0 && m.enough(w, leader, e.bit(), m.rules.enoughHolders) != 0 {
+		if c.entries&^w.proven&e.bit() != 0 && m.enoughInSomeView(w, leader, e.bit(), m.rules.enoughHolders) != 0 {
 			w.proven |= c.entries & w.entries[e].log
 		}
 	}
@@ -142,7 +145,9 @@ func (m *groupModel) prove(w *groupState, leader int) {
 		if m.rules.anyFence {
 			p.fence = c.entries.first()
 		}
-		r.admissible = r.admissible || m.rules.admissible(&p, (w.proven&c.entries).last(), match)
+		if !r.admissible && m.rules.admissible(&p, (w.proven&c.entries).last(), match) {
+			r.admissible, r.told = true, r.told || w.replicas[leader].told && !m.rules.admissionHidesSeats
+		}
 	}
 }
 
@@ -154,21 +159,23 @@ func (m *groupModel) commit(w *groupState, leader int) {
 		if c.entries&^w.committed&e.bit() == 0 {
 			continue
 		}
-		acks, recovered := 0, false
-		for i := range m.replicas {
-			r, acked := &w.replicas[i], i == leader
-			for class := range classes {
-				acked = acked || r.answers[class]&e.bit() != 0 && m.rules.commitsWith(&t, standings[class])
+		for _, v := range m.views(w, leader) {
+			acks, recovered := 0, false
+			for i := range m.processes() {
+				r, acked := &w.replicas[i], i == leader
+				for class := range classes {
+					acked = acked || v.has(r, class, e.bit()) && m.rules.commitsWith(&t, standings[class])
+				}
+				if acked {
+					acks++
+					recovered = recovered || m.goal != nil && r.class == counted && r.fault == m.goal.after && r.answers[counted]&e.bit() != 0
+				}
 			}
-			if acked {
-				acks++
-				recovered = recovered || m.goal != nil && r.class == counted && r.fault == m.goal.after && r.answers[counted]&e.bit() != 0
-			}
-		}
-		if acks >= grid.Majority(m.replicas) {
-			w.committed |= e.bit()
-			if recovered && c.term > 1 && w.wonBy == m.goal.wonBy && acks == grid.Majority(m.replicas) {
-				w.finding = goalReached
+			if acks >= grid.Majority(m.replicas) {
+				w.committed |= e.bit()
+				if recovered && c.term > 1 && w.wonBy == m.goal.wonBy && acks == grid.Majority(m.replicas) {
+					w.finding = goalReached
+				}
 			}
 		}
 	}
@@ -179,7 +186,7 @@ func (m *groupModel) forget(w *groupState, open set) {
 	// Only these two broken rules ask who campaigned, or for whom a vote was.
 	remember := m.rules.repeatsVotes || m.rules.misaddressesVotes
 	over := w.electionsOver() && !m.reading
-	for i := range m.replicas {
+	for i := range m.processes() {
 		r := &w.replicas[i]
 		if over && r.runs == 0 {
 			r.vote, r.log = 0, 0
@@ -188,6 +195,7 @@ func (m *groupModel) forget(w *groupState, open set) {
 			r.answers[c] &= open &^ (w.proven & w.committed)
 		}
 		r.early &= open
+		r.untold &= open &^ (w.proven & w.committed)
 		if r.newer &= open; r.class == rebuilding && r.admissible {
 			r.newer = 0
 		}

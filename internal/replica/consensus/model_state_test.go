@@ -90,6 +90,7 @@ const (
 	rewoundDisk     // an old disk that is known to be
 	astrayDisk      // the same, and the later one is elsewhere
 	emptyMountPoint // an empty disk, and the later one is elsewhere
+	foundedAgain    // a new group's disk, in place of one that was lost
 )
 
 type groupState struct {
@@ -107,6 +108,7 @@ type modelReplica struct {
 	class      class
 	runs       campaignID // as candidate or leader
 	admissible bool       // a leader has said so, and the replica may act on that at any time
+	told       bool       // that a copy has its original's seat
 
 	// What only the model knows:
 	fault    fault        // kept until the life is admitted, and for longer only if a goal asks about it
@@ -114,6 +116,8 @@ type modelReplica struct {
 	early    set          // the answers that this life has given while recovering
 	newer    set          // what has been made since this life began, while it is recovering
 	launched set          // its own campaigns, in any life
+	untold   set          // the answers that it has given without having been told
+	role     role
 }
 
 // shared is the part of a state that belongs to no replica.
@@ -123,6 +127,7 @@ type shared struct {
 	made      set // the entries and campaigns that exist
 	proven    set // the entries that enough replicas have held, as fences
 	committed set // in their own term; all that is before one in its log goes with it
+	telling   set // the entries and campaigns of those who had been told
 	left      budget
 	finding   finding
 	wonBy     reason // why the latest election was won; kept only if a goal asks about it
@@ -151,7 +156,9 @@ type budget struct {
 	badDisks  uint8 // restarts with an old, empty or damaged disk
 	powerCuts uint8 // restarts of every replica
 	rebuilds  uint8 // losses of a state, by a replica that stays up
-	reopens   uint8 // of one replica, by a process that remembers its log
+	reopens   uint8 // of one replica, by a process or a machine that remembers its log
+	copies    uint8 // of one replica's folder, which runs beside the original: 0 or 1
+	foundings uint8 // of a disk that was lost
 	switches  uint8 // of builds, in which every replica is opened again by a program that is handed its memory
 	words     uint8 // of an operator, each for one life whose disk is current
 }
@@ -185,7 +192,7 @@ var hashSeed = maphash.MakeSeed()
 // Key adds up the replicas' hashes, so it doesn't depend on their order.
 func (m *groupModel) Key(w *groupState) uint64 {
 	key := maphash.Comparable(hashSeed, w.shared)
-	for i := range m.replicas {
+	for i := range m.processes() {
 		key += maphash.Comparable(hashSeed, w.replicas[i])
 	}
 	return key
@@ -212,6 +219,8 @@ const (
 	fails
 	losesPower
 	switches
+	isCopied
+	seatsCopy
 )
 
 // A step is what one replica does. Its words are worked out only if it is part of a trace.
@@ -247,8 +256,12 @@ func (s step) String() string {
 			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",
 			oldDisk: "restarts with an old disk", emptyDisk: "restarts with an empty or damaged disk",
 			rewoundDisk: "restarts with a disk that it knows to be old", astrayDisk: "restarts without its mount",
-			emptyMountPoint: "restarts on an empty mount point",
+			emptyMountPoint: "restarts on an empty mount point", foundedAgain: "is founded again",
 		}[s.fault]
+	case isCopied:
+		text += "goes on as the last replica, and an old copy of it starts"
+	case seatsCopy:
+		text += "gives the copy its seat"
 	case switches:
 		text = "every replica starts the next build"
 	case losesPower:

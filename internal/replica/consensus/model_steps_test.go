@@ -47,6 +47,9 @@ func (m *groupModel) start() groupState {
 	for i := range m.replicas {
 		w.replicas[i].term = 1
 	}
+	if m.budget.copies > 0 {
+		w.replicas[m.replicas].role = absent
+	}
 	w.replicas[0].runs = 1
 	m.appendEntry(&w, 0)
 	return w
@@ -80,8 +83,8 @@ func (m *groupModel) Next(w *groupState, yield func(step, *groupState)) {
 		return
 	}
 	t := turn{groupModel: m, from: w, to: new(groupState), yield: yield}
-	for i, r := range w.replicas[:m.replicas] {
-		if slices.Contains(w.replicas[:i], r) {
+	for i, r := range w.replicas[:m.processes()] {
+		if r.role == absent || slices.Contains(w.replicas[:i], r) {
 			continue // it would do what its twin does
 		}
 		t.index = i
@@ -98,7 +101,11 @@ func (m *groupModel) Next(w *groupState, yield func(step, *groupState)) {
 		}
 		t.becomeAdmitted()
 		t.vouch()
-		t.fail()
+		t.seatCopy()
+		if r.role != theOriginal {
+			t.fail()
+			t.startCopy()
+		}
 	}
 	t.cutPower()
 	t.switchBuilds()
@@ -144,7 +151,7 @@ func (t *turn) campaign() {
 			r := t.begin()
 			t.to.left.campaigns--
 			t.to.campaigns[c] = campaign{term: term, log: log}
-			t.create(t.to, c.bit())
+			t.create(t.to, c.bit(), r.told)
 			r.term, r.vote, r.log, r.runs = term, c, log, c
 			r.launched |= c.bit()
 			t.end(step{action: campaigns, entry: log})
@@ -152,11 +159,14 @@ func (t *turn) campaign() {
 	}
 }
 
-// create notes a new entry or campaign, which is newer than every life.
-func (m *groupModel) create(w *groupState, made set) {
-	w.made |= made
+// create notes a new entry or campaign, which is newer than every life. An entry is a copy's fence only if it tells of the copy's seat.
+func (m *groupModel) create(w *groupState, made set, tells bool) {
+	if w.made |= made; tells {
+		w.telling |= made
+	}
 	for i := range m.replicas {
-		if r := &w.replicas[i]; r.class != counted {
+		r := &w.replicas[i]
+		if unseated := r.role == theCopy && made&allEntries != 0 && !tells && !m.rules.fencesTheUnseated; r.class != counted && !unseated {
 			r.newer |= made
 		}
 	}
@@ -188,11 +198,15 @@ func (t *turn) vote(c campaignID) {
 	}
 	r := t.begin()
 	r.term, r.vote, r.runs = asked.term, c, 0
-	r.answer(c.bit())
+	t.answer(r, c.bit(), w.telling&c.bit() != 0)
 	t.end(step{action: votes, campaign: c})
 }
 
-func (r *modelReplica) answer(s set) {
+// answer gives one to a request that may tell of a copy's seat. An original that is told would stop, so its answer only adds states.
+func (t *turn) answer(r *modelReplica, s set, tells bool) {
+	if r.told = r.told || tells; !r.told && t.budget.copies > 0 {
+		r.untold |= s
+	}
 	r.answers[r.class] |= s
 	if r.class != counted {
 		r.early |= s
@@ -214,7 +228,8 @@ func (m *groupModel) appendEntry(w *groupState, leader int) {
 	r, e := &w.replicas[leader], entryID(w.made.last()+1)
 	w.entries[e] = entry{term: r.term, log: w.entries[r.log].log | e.bit()}
 	w.campaigns[r.runs].entries |= e.bit()
-	m.create(w, e.bit())
+	r.told = r.told || r.role == theCopy // it seats itself
+	m.create(w, e.bit(), r.told)
 	r.log = e
 }
 
@@ -257,7 +272,7 @@ func (t *turn) take(c campaignID) {
 			r.term, r.vote = leader.term, 0
 		}
 		r.log, r.runs = log, 0
-		r.answer(held)
+		t.answer(r, held, w.telling&leader.entries&e.bit() != 0)
 		t.end(step{action: takes, campaign: c, entry: e})
 	}
 }
@@ -311,7 +326,7 @@ func (t *turn) vouch() {
 // to the base and forgets its vote: by taking old appends it can reach any log and term that it ever had.
 func (t *turn) fail() {
 	left, class := t.from.left, t.from.replicas[t.index].class
-	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk, rewoundDisk, astrayDisk, emptyMountPoint} {
+	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk, rewoundDisk, astrayDisk, emptyMountPoint, foundedAgain} {
 		var spent *uint8
 		switch {
 		case f == lostState && left.rebuilds > 0 && class == counted:
@@ -320,7 +335,9 @@ func (t *turn) fail() {
 			spent = &t.to.left.reopens // otherwise it is a restart
 		case f == currentDisk && left.restarts > 0:
 			spent = &t.to.left.restarts
-		case f >= oldDisk && left.badDisks > 0 && (f <= emptyDisk || t.knowing):
+		case f == foundedAgain && left.foundings > 0:
+			spent = &t.to.left.foundings
+		case f >= oldDisk && f != foundedAgain && left.badDisks > 0 && (f <= emptyDisk || t.knowing):
 			spent = &t.to.left.badDisks
 		default:
 			continue
@@ -372,12 +389,15 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 		r.term, r.vote, r.log = 1, 0, 0
 	}
 	r.admissible, r.early, r.newer, r.fault = false, 0, 0, f
+	r.told = r.told && (f == lostState || f == reopened && !m.rules.forgetsRoster)
 	switch {
 	case f == lostState:
 		r.class = rebuilding
 	case f == reopened:
 		r.class, r.runs = rebuilding, 0
 	case f == emptyDisk && !(stillBad && m.rules.forgetsEmptyDisk):
+		r.class, r.runs = blank, 0
+	case f == foundedAgain && !m.rules.trustsFoundedDisk: // whoever asks it tells it of a leader, and it fails every pre-vote
 		r.class, r.runs = blank, 0
 	case f == rewoundDisk:
 		r.class, r.runs = rewound, 0
@@ -405,7 +425,7 @@ func (m *groupModel) tolerated(w *groupState) bool {
 			up++
 		case r.bad():
 			bad++
-			if r.fault != emptyDisk && r.fault != emptyMountPoint {
+			if r.fault != emptyDisk && r.fault != emptyMountPoint && r.fault != foundedAgain {
 				old++
 			}
 			if r.fault == astrayDisk || r.fault == emptyMountPoint {

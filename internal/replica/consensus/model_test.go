@@ -25,8 +25,8 @@ func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
 	s := fmt.Sprintf("replicas=%d,oldDisks=%d", b.replicas, b.oldDisks)
-	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens", "words", "switches"}
-	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens, b.budget.words, b.budget.switches} {
+	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens", "words", "switches", "copies", "foundings"}
+	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens, b.budget.words, b.budget.switches, b.budget.copies, b.budget.foundings} {
 		if n > 0 {
 			s += fmt.Sprintf(",%s=%d", names[i], n)
 		}
@@ -68,6 +68,13 @@ var smallBounds = []bounds{
 	of(3, budget{campaigns: 1, appends: 1, badDisks: 3, powerCuts: 1, words: 1}).knowingAges(),
 	of(5, budget{campaigns: 1, badDisks: 3, powerCuts: 1}).knowingAges(),
 	of(7, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).knowingAges(),
+	of(3, budget{campaigns: 1, appends: 2, copies: 1, reopens: 1}),
+	of(3, budget{campaigns: 1, appends: 2, copies: 1, restarts: 1}),
+	of(3, budget{campaigns: 1, appends: 1, copies: 1, badDisks: 1}),
+	of(3, budget{campaigns: 1, appends: 1, copies: 1, powerCuts: 1}),
+	of(3, budget{campaigns: 2, appends: 1, copies: 1}),
+	of(5, budget{campaigns: 1, appends: 1, copies: 1}),
+	of(3, budget{campaigns: 2, foundings: 2, restarts: 1}),
 }
 
 var largeBounds = []bounds{
@@ -87,6 +94,9 @@ var largeBounds = []bounds{
 	of(7, budget{campaigns: 1, appends: 1, badDisks: 3, powerCuts: 1}),
 	of(7, budget{campaigns: 1, badDisks: 3, rebuilds: 1}),
 	of(7, budget{campaigns: 1, badDisks: 2, reopens: 2}),
+	of(5, budget{campaigns: 1, appends: 2, copies: 1, restarts: 1}),
+	of(5, budget{campaigns: 1, appends: 1, copies: 1, badDisks: 1, powerCuts: 1}).tolerating(2),
+	of(3, budget{campaigns: 2, appends: 1, copies: 1, powerCuts: 1}),
 }
 
 func search(t *testing.T, m *groupModel) finding {
@@ -134,6 +144,16 @@ func TestNoMajorityGivesAReadIndexBelowACommittedEntry(t *testing.T) {
 	}
 }
 
+func TestACopiedReplicaLowersNoReadIndex(t *testing.T) {
+	m := &groupModel{bounds: of(3, budget{campaigns: 1, appends: 2, copies: 1}), rules: realRules()}
+	if m.reading = true; search(t, m) != noFinding {
+		t.Error("the rules are unsafe")
+	}
+	if m.rules.readsFromTheUnseated = true; search(t, m) != staleRead {
+		t.Error("an original that has lost its seat does no harm")
+	}
+}
+
 func TestTheModelFindsPastBugs(t *testing.T) {
 	expectHarm(t, pastBugs)
 	if *large {
@@ -164,7 +184,8 @@ func (b bounds) within(wider bounds) bool {
 	b.budget = budget{
 		max(b.budget.campaigns, w.campaigns), max(b.budget.appends, w.appends), max(b.budget.restarts, w.restarts),
 		max(b.budget.badDisks, w.badDisks), max(b.budget.powerCuts, w.powerCuts), max(b.budget.rebuilds, w.rebuilds),
-		max(b.budget.reopens, w.reopens), max(b.budget.switches, w.switches), max(b.budget.words, w.words),
+		max(b.budget.reopens, w.reopens), max(b.budget.copies, w.copies), max(b.budget.foundings, w.foundings),
+		max(b.budget.switches, w.switches), max(b.budget.words, w.words),
 	}
 	return b == wider
 }
@@ -181,6 +202,8 @@ func TestTheModelCommitsAfterEachKindOfRecovery(t *testing.T) {
 		{"a restart", of(3, budget{campaigns: 1, appends: 1, restarts: 1}), goal{currentDisk, byMajority}},
 		{"an old disk", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), goal{oldDisk, byMajority}},
 		{"an empty disk", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), goal{emptyDisk, byMajority}},
+		{"a copy of a folder", of(3, budget{campaigns: 1, appends: 1, copies: 1}), goal{oldDisk, byMajority}},
+		{"a second founding", of(3, budget{campaigns: 1, appends: 1, foundings: 1}), goal{foundedAgain, byMajority}},
 		{"a power cut from which all return", of(3, budget{campaigns: 1, powerCuts: 1}), goal{currentDisk, byEveryone}},
 		{"all return, one with an old disk", of(3, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{oldDisk, byEveryone}},
 		{"all return, one with an empty disk", of(3, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{emptyDisk, byEveryone}},

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,6 +38,10 @@ import (
 // its own vote at once. So it is like a replica that has lost its state and stayed up. A process that starts the next build in
 // its own place hands that memory on, so a whole group can switch at once without that looking like a power cut.
 //
+// The machine's own memory doesn't roll back either, and outlasts a process. So the owner may keep a copy there, which is
+// brought up to date before each message (memory.go). A process that was killed or stopped is then like one that closed its
+// replica. It may have been killed in a flush, so its log may have one more frame, of which it had told nobody. A power cut ends that memory.
+//
 // Enough, for a fence and for an election alike, is one of these:
 //
 //   - A majority that is steady. This assumes nothing of any disk.
@@ -58,6 +63,9 @@ import (
 //   - A life that doesn't count takes part only in elections and fences that are newer than it. So all such lives
 //     in a quorum were recovering at one moment, and restarts one after another never add up to a power cut.
 //   - A vote is for the life that asked, and is given once.
+//
+// A new group's disks count as restarted ones. A disk that is only founded counts as empty once any peer knows of a leader.
+// roster.go keeps two copies of one replica from both counting.
 //
 // model_test.go checks these rules in every state of a small group, and shows what goes wrong without each.
 //
@@ -85,12 +93,13 @@ func ageOf(log *wal.Log) logAge {
 
 // A lifeStatus is what a replica says of itself in every message.
 type lifeStatus struct {
-	life       uint64
-	recovering bool
-	blank      bool // it knows that its disk was empty or damaged
-	steady     bool // it has been admitted since its process started: it may lack a state, but has forgotten nothing
-	vouched    bool // an operator has said that the disk on which this life began was current
-	age        logAge
+	life        uint64
+	incarnation grid.Incarnation // see roster.go
+	recovering  bool
+	blank       bool // it knows that its disk was empty or damaged
+	steady      bool // it has been admitted in this incarnation: it may lack a state, but has forgotten nothing
+	vouched     bool // an operator has said that the disk on which this life began was current
+	age         logAge
 }
 
 // counts reports whether the replica can be believed without any assumption about its disk.
@@ -110,6 +119,8 @@ func (s lifeStatus) precedes(known lifeStatus) bool {
 type trust struct {
 	lifeStatus
 	admitted  bool
+	ended     bool   // it has lost its seat, and takes no further part
+	begun     bool   // the group is known to have had a leader since it was founded
 	mustApply uint64 // the commit index when it was admitted, or 0 before that
 	healing   bool   // its log has been marked whole or current, and that is yet to be flushed
 	fit       bool   // its state is usable
@@ -163,24 +174,6 @@ func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
 
 func (n *Node) enough(q quorum, waited bool) bool { return q.enough(n.Replicas, n.OldDisks, waited) }
 
-// A Memory is what a node leaves to the next one that its process opens. It must never be written to a disk.
-// It is zero unless the node was steady.
-type Memory struct{ log wal.Mark }
-
-// Encode is for a program that takes this process's place. That must read it once, and no other process may.
-func (m Memory) Encode() []byte { return m.log.Encode() }
-
-// DecodeMemory returns the zero Memory for anything that Encode has not written.
-func DecodeMemory(encoded []byte) Memory { return Memory{wal.DecodeMark(encoded)} }
-
-// Memory must be called once the node's lanes have stopped, and before its log is closed.
-func (n *Node) Memory() Memory {
-	if !n.trust.counts() {
-		return Memory{}
-	}
-	return Memory{n.Log.Mark()}
-}
-
 // Trusted reports whether this replica has caught up, and counts.
 func (n *Node) Trusted() bool { return !n.trust.recovering }
 
@@ -202,8 +195,43 @@ func (n *Node) Vouch(lives []uint64) bool {
 func (n *Node) Distrust() {
 	t := &n.trust
 	if t.fit, t.mustApply = false, 0; !t.recovering {
-		t.life, t.recovering, t.admitted, t.vouched = n.World.Random()|1, true, false, false
-		n.greet()
+		n.beginLife()
+	}
+}
+
+func (n *Node) beginLife() {
+	t := &n.trust
+	t.life, t.recovering, t.admitted, t.vouched = n.World.Random()|1, true, false, false
+	t.incarnation = cmp.Or(t.incarnation, grid.Incarnation(t.life))
+	n.greet()
+}
+
+// foundingTerm is that of a founder's base. Nobody leads in it.
+const foundingTerm = 1
+
+// hasBegun reports whether the group is known to have had a leader.
+func (n *Node) hasBegun() bool {
+	if !n.trust.begun {
+		term, _ := n.Log.Term(n.Log.Last())
+		n.trust.begun = term > foundingTerm
+	}
+	return n.trust.begun
+}
+
+// onlyFounded reports whether the disk is still as it was founded, and is taken for a new group's.
+func (n *Node) onlyFounded() bool {
+	return !n.hasBegun() && !n.trust.blank && n.raft.BasicStatus().GetTerm() == foundingTerm
+}
+
+// learnOfBeginning takes a peer's word that the group has had a leader. A disk that is only founded has had no part in that.
+// It may have been founded a second time, in place of one that was lost, so from now on it is an empty one.
+func (n *Node) learnOfBeginning() {
+	t, founded := &n.trust, n.onlyFounded()
+	if t.begun = true; founded {
+		n.Event("founded disk taken for empty")
+		n.Log.MarkDamaged()
+		t.blank = true
+		n.beginLife() // peers follow a life only as it rises
 	}
 }
 
@@ -289,8 +317,14 @@ func (n *Node) takeOffice() {
 	}
 	now := n.World.Elapsed()
 	n.vote.tookOfficeAt, n.vote.committedAt, n.vote.progressAt, n.vote.tried = now, now, now, int(n.Self.Index)
+	n.seat(int(n.Self.Index), t.incarnation)
 	for i, p := range n.others {
 		p.fence, p.fencedAt, p.flowing = n.Log.Last(), now, false
+		if p.recovering && n.maySeat(i) {
+			n.seat(i, p.incarnation)
+		} else {
+			p.fence = 0
+		}
 		p.id = voterID(i)
 		if n.idFor(i) != p.id {
 			n.track(i)
@@ -334,8 +368,9 @@ func (n *Node) track(index int) {
 
 // fence gives a fence to each recovering peer that has none.
 func (n *Node) fence() {
-	for _, p := range n.others {
-		if p.recovering && p.fence == 0 && n.Propose(nil) {
+	for i, p := range n.others {
+		if p.recovering && p.fence == 0 && n.maySeat(i) && n.Propose(nil) {
+			n.seat(i, p.incarnation)
 			p.fencedAt = n.World.Elapsed()
 			n.Drive()
 			p.fence = n.Log.Last()

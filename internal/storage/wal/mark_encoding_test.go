@@ -12,11 +12,12 @@ func TestTheEncodingOfAMarkIsFrozen(t *testing.T) {
 		FirstIndex: 12, BodyBytes: 13, BodySum: 14, OldestSeal: 15, Damaged: true, Link: 16, Seal: 300,
 	}}
 	encoded := mark.Encode()
-	if got := hex.EncodeToString(encoded); got != "ff6565be8894308a0102030405060708090a0b0c0d0e0f0110ac02" || DecodeMark(encoded) != mark {
-		t.Errorf("got %s, which decodes to %+v", got, DecodeMark(encoded))
+	decode := func(encoded []byte) Mark { m, _ := DecodeMark(encoded); return m }
+	if got := hex.EncodeToString(encoded); got != "ff6565be8894308a0102030405060708090a0b0c0d0e0f0110ac02" || decode(encoded) != mark {
+		t.Errorf("got %s, which decodes to %+v", got, decode(encoded))
 	}
 	for i := range encoded {
-		if encoded[i] ^= 1; DecodeMark(encoded) != (Mark{}) || DecodeMark(encoded[:i]) != (Mark{}) {
+		if encoded[i] ^= 1; decode(encoded) != (Mark{}) || decode(encoded[:i]) != (Mark{}) {
 			t.Errorf("a mark that is damaged or cut at byte %d is believed", i)
 		}
 		encoded[i] ^= 1

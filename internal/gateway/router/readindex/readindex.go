@@ -9,6 +9,7 @@
 //  1. A majority had acknowledged it, so one replica of that majority is among those whose answers are taken.
 //  2. That one answered after the round began, and it counts. If it has restarted meanwhile, perhaps on an old disk, it has been admitted
 //     since, which gave it all that it had acknowledged and was committed (consensus/trust.go). So its log ends at (t, k) or later.
+//     If a copy of it has been admitted in its place, another of the answers says so (consensus/roster.go), and its own is not taken.
 //  3. The winning log ends no earlier. If it ends in term t, its index is at least k. If it ends in a later term, it is part of the
 //     log of that term's leader, who had entry k before it added any of its own.
 //
@@ -27,9 +28,11 @@ type Round struct {
 	ID       uint64 // no earlier round has had it, in any life of the gateway
 	Replicas int    // it rises to what the answers say, so a gateway that knows too few of a new group's replicas still waits for a majority
 
-	counted [grid.MaxReplicas]bool
-	count   int
-	latest  grid.LogEnd
+	counted      [grid.MaxReplicas]bool
+	count        int
+	incarnations [grid.MaxReplicas]grid.Incarnation // of those that are counted
+	roster       grid.Roster
+	latest       grid.LogEnd
 }
 
 // Take reports whether a replica's answer has completed the round.
@@ -40,6 +43,13 @@ func (r *Round) Take(from uint16, p grid.Position) (complete bool) {
 	r.Replicas = max(r.Replicas, p.Replicas)
 	if r.counted[from], r.count = true, r.count+1; p.End.Compare(r.latest) > 0 {
 		r.latest = p.End
+	}
+	r.incarnations[from] = p.Incarnation
+	r.roster.Merge(&p.Roster)
+	for i, seat := range r.roster {
+		if r.counted[i] && !seat.Admits(r.incarnations[i]) {
+			r.counted[i], r.count = false, r.count-1
+		}
 	}
 	return r.Complete()
 }
