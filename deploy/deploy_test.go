@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/node/memorypage"
 )
 
 const waitLimit = 2 * time.Minute
@@ -93,7 +94,7 @@ func (s *site) install(args ...string) {
 		if err := n.process.Start(); err != nil {
 			s.t.Fatal(err)
 		}
-		s.t.Cleanup(func() { n.process.Process.Kill(); n.process.Wait() })
+		s.t.Cleanup(func() { n.process.Process.Kill(); n.process.Wait(); memorypage.Forget(folder) })
 	}
 	for _, n := range written.Nodes {
 		s.get(n.Admin + "/readyz")

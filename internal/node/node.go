@@ -2,7 +2,8 @@
 // a real world, a disk, credentials and a way to be watched.
 //
 // Two processes must never act as the same replica. On one machine, locks on the folder and on the data
-// see to that. Between machines, generations do: see directory.
+// see to that. Between machines, generations do for a replacement (see directory), and the
+// group's roster does for a copy of a folder (see package consensus).
 package node
 
 import (

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian/internal/identity/topology"
+	"meridian/internal/node/memorypage"
 	"meridian/internal/protocol/grid"
 )
 
@@ -120,6 +121,9 @@ func (n *Node) launch() error {
 	if n.Running() {
 		return nil
 	}
+	if err := n.forget(); err != nil {
+		return err
+	}
 	output, err := os.OpenFile(n.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -169,6 +173,9 @@ func (n *Node) Stop() error {
 	return nil
 }
 
+// forget makes the end of a node's process that of the machine which it plays. So its next start is as after a power cut.
+func (n *Node) forget() error { return memorypage.Forget(string(n.folder)) }
+
 func (n *Node) end(s syscall.Signal) error {
 	n.Usage() // the peak is lost with the process
 	pid := n.PID()
@@ -180,7 +187,7 @@ func (n *Node) end(s syscall.Signal) error {
 			return fmt.Errorf("process %d has not ended %v after the signal %q", pid, stopTimeout, s)
 		}
 	}
-	return nil
+	return n.forget()
 }
 
 // Pause freezes the node's process, whose connections stay open. The signal wakes one thread, which then stops the

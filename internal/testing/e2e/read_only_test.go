@@ -61,6 +61,7 @@ func (c containers) start(names ...string) {
 		c.Cleanup(func() {
 			node.Process.Kill()
 			node.Wait()
+			forgetPages(node)
 		})
 	}
 }
@@ -147,5 +148,38 @@ func TestARestoredGridRunsFromReadOnlyFoldersAndIsRolledOut(t *testing.T) {
 	}
 	if said, err := exec.CommandContext(t.Context(), next, strings.Fields("call visits get"+c.reach())...).CombinedOutput(); strings.TrimSpace(string(said)) != "5" {
 		t.Errorf("%v\n%s", err, said)
+	}
+}
+
+// L4013.
+func TestASecondInitOfAMajorityServesNoStaleState(t *testing.T) {
+	t.Parallel()
+	c := newContainers(t)
+	c.run("provision --dir grid --groups 1 --replicas 3 --hosts %s --admin-host %[1]s", c.host)
+	replicas := []string{"registry-0", "registry-1", "registry-2", "0-0", "0-1", "0-2"}
+	for _, name := range replicas {
+		c.seal(name)
+		c.run("%s --init", c.arguments(name))
+	}
+	c.seal("gateway-0")
+	c.start(append(replicas, "gateway-0")...)
+	c.awaitHealth()
+	c.run("deploy examples/counter --address visits%s", c.reach())
+	c.prints("call visits add 1"+c.reach(), "1")
+	c.kill(c.running["0-2"])
+	c.prints("call visits add 1"+c.reach(), "2")
+
+	for _, name := range []string{"0-0", "0-1"} {
+		c.kill(c.running[name])
+		c.must(os.RemoveAll(filepath.Join(c.home, "volumes", name)))
+		c.run("%s --init", c.arguments(name))
+	}
+	c.start("0-0", "0-1", "0-2")
+	c.waitUntil("all three are in touch", func() bool {
+		out, _, _ := c.try(nil, "status 0"+c.reach())
+		return strings.Count(out, "1 of 3 replicas are in touch and have their data") >= 3
+	})
+	if said, _, err := c.try(nil, "call visits get --timeout 5s"+c.reach()); err == nil {
+		t.Errorf("2 was confirmed, and the group says %s", said)
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package memorypage
+
+import "errors"
+
+func thisBoot() (boot, error) { return boot{}, errors.ErrUnsupported }
