@@ -213,9 +213,29 @@ var mutants = []mutant{
 		"	return disks >= majority ||",
 	}}},
 	{"take-opening-again-for-a-restart", []edit{{
-		"internal/replica/consensus/trust.go",
-		"	if !n.trust.counts() {\n		return Memory{}",
-		"	if true {\n		return Memory{}",
+		"internal/replica/consensus/memory.go",
+		"	if !n.trust.counts() ||",
+		"	if true ||",
+	}}},
+	{"count-both-copies-of-a-replica", []edit{{
+		"internal/protocol/grid/roster.go",
+		"return s == Seat{} || s.Holder == i",
+		"return true",
+	}}},
+	{"seat-a-life-that-may-be-dead", []edit{{
+		"internal/replica/consensus/roster.go",
+		"|| seat == p.knownSeat",
+		"|| true",
+	}}},
+	{"trust-a-disk-that-is-founded-again", []edit{{
+		"internal/replica/consensus/messages.go",
+		"	if e.begun {",
+		"	if false {",
+	}}},
+	{"send-before-remembering", []edit{{
+		"internal/replica/consensus/messages.go",
+		"	n.remember()\n",
+		"",
 	}}},
 	{"leader-ignores-its-followers-commit", []edit{{
 		"internal/replica/consensus/commit.go",
