@@ -12,16 +12,19 @@ type Incarnation uint64
 
 // A Seat says which incarnation plays one replica of a group. Only a leader gives one. It is zero if none is known.
 type Seat struct {
-	Term, Number uint64 // a later seat has a higher term, or the same and a higher number
-	Holder       Incarnation
+	At     LogEnd // the leader's entry with which it was given, by which seats are ordered
+	Holder Incarnation
 }
 
 // Admits reports whether an incarnation may count.
 func (s Seat) Admits(i Incarnation) bool { return s == Seat{} || s.Holder == i }
 
-// Next returns the seat that the leader of a term gives to another incarnation.
-func (s Seat) Next(term uint64, holder Incarnation) Seat {
-	return Seat{max(term, s.Term), s.Number + 1, holder}
+// Next returns the seat that a leader gives to another incarnation with an entry. It is later than s, even if the log has been rolled back.
+func (s Seat) Next(entry LogEnd, holder Incarnation) Seat {
+	if entry.Compare(s.At) <= 0 {
+		entry = LogEnd{s.At.Term, s.At.Index + 1}
+	}
+	return Seat{entry, holder}
 }
 
 // A Roster has the latest seat that is known for each replica of a group. replica/consensus/roster.go has the rules.
@@ -30,14 +33,14 @@ type Roster [MaxReplicas]Seat
 // Merge takes the later seats of another roster.
 func (r *Roster) Merge(other *Roster) {
 	for i, s := range other {
-		if own := r[i]; s != own && cmp.Or(cmp.Compare(s.Term, own.Term), cmp.Compare(s.Number, own.Number), cmp.Compare(s.Holder, own.Holder)) > 0 {
+		if own := r[i]; s != own && cmp.Or(s.At.Compare(own.At), cmp.Compare(s.Holder, own.Holder)) > 0 {
 			r[i] = s
 		}
 	}
 }
 
 // MaxRosterBytes is about the most that Append adds.
-const MaxRosterBytes = 1 + 14*MaxReplicas
+const MaxRosterBytes = 1 + 16*MaxReplicas
 
 // Append encodes r.
 func (r *Roster) Append(b []byte) []byte {
@@ -47,7 +50,7 @@ func (r *Roster) Append(b []byte) []byte {
 	}
 	b = wire.Uint(b, len(seats))
 	for _, s := range seats {
-		b = wire.Fixed(wire.Uint(wire.Uint(b, s.Term), s.Number), uint64(s.Holder))
+		b = wire.Fixed(wire.Uint(wire.Uint(b, s.At.Term), s.At.Index), uint64(s.Holder))
 	}
 	return b
 }
@@ -60,7 +63,7 @@ func ReadRoster(r *wire.Reader) (roster Roster) {
 		return roster
 	}
 	for i := range seats {
-		roster[i] = Seat{r.Uint(), r.Uint(), Incarnation(r.Fixed())}
+		roster[i] = Seat{LogEnd{r.Uint(), r.Uint()}, Incarnation(r.Fixed())}
 	}
 	return roster
 }

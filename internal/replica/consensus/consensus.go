@@ -102,9 +102,9 @@ type Node struct {
 // A peer is another replica as we last heard of it.
 type peer struct {
 	lifeStatus
-	heardAt   time.Duration
-	bornAt    time.Duration // when we first heard of this life, if it was recovering
-	knownSeat grid.Seat     // its own, in the last roster that it sent
+	heardAt time.Duration
+	bornAt  time.Duration // when we first heard of this life, if it was recovering
+	seen    grid.LogEnd   // if it is recovering: see Node.seen
 
 	candidate uint64 // the life that last asked for our vote, in a term that was not yet over
 	deaf      bool   // it has campaigned since it last answered us, so it may not hear us

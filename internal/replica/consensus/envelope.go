@@ -12,6 +12,7 @@ import (
 type envelope struct {
 	lifeStatus
 	roster   grid.Roster
+	seen     grid.LogEnd // from a life that is recovering: see roster.go
 	begun    bool        // see trust.begun
 	toLife   uint64      // the receiver's, as the sender knows it, or 0
 	stable   uint64      // see stable.go
@@ -29,13 +30,14 @@ type envelope struct {
 // parts returns the envelope's frame in two parts. The second is the data of its last entry, which is so not copied for each follower.
 func (e *envelope) parts() (head, rest []byte) {
 	m := e.message
-	size := 104 + grid.MaxRosterBytes + 24*len(e.hashes)
+	size := 112 + grid.MaxRosterBytes + 24*len(e.hashes)
 	for _, entry := range m.GetEntries() {
 		size, rest = size+16+len(rest), entry.Data
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.age), e.steady), e.vouched)
-	b = wire.Bool(e.roster.Append(wire.Fixed(b, uint64(e.incarnation))), e.begun)
+	b = e.roster.Append(wire.Fixed(b, uint64(e.incarnation)))
+	b = wire.Bool(wire.Uint(wire.Uint(b, e.seen.Term), e.seen.Index), e.begun)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	b = wire.Uint(wire.Bool(b, e.promised), e.beat)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, e.awaited), e.state), e.expects), len(e.hashes))
@@ -77,7 +79,7 @@ func decodeEnvelope(content []byte) (envelope, error) {
 			life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), age: logAge(r.Uint()), steady: r.Bool(), vouched: r.Bool(),
 			incarnation: grid.Incarnation(r.Fixed()),
 		},
-		roster: grid.ReadRoster(&r), begun: r.Bool(),
+		roster: grid.ReadRoster(&r), seen: grid.LogEnd{Term: r.Uint(), Index: r.Uint()}, begun: r.Bool(),
 		toLife: r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
 		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(), expects: r.Bool(),
 	}

@@ -45,6 +45,9 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 	n.tellApplied(m)
 	n.remember()
 	e := envelope{lifeStatus: n.trust.lifeStatus, roster: n.roster, begun: n.hasBegun(), toLife: p.life, stable: n.Stable(), message: m}
+	if e.recovering {
+		e.seen = n.seen()
+	}
 	if n.Leading() {
 		e.floor, e.admitted = n.floor, p.admissible(n.trust.proven, n.trust.match[to])
 		e.promised = n.promises()
@@ -112,7 +115,7 @@ func (n *Node) take(from int, e *envelope) {
 	if e.begun {
 		n.learnOfBeginning()
 	}
-	n.peers[from].knownSeat = e.roster[from]
+	n.peers[from].seen = e.seen
 	n.meet(from, e.lifeStatus)
 	n.takeHashes(from, e)
 	n.skip(from, e)

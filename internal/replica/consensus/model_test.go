@@ -95,7 +95,7 @@ var largeBounds = []bounds{
 	of(7, budget{campaigns: 1, badDisks: 3, rebuilds: 1}),
 	of(7, budget{campaigns: 1, badDisks: 2, reopens: 2}),
 	of(5, budget{campaigns: 1, appends: 2, copies: 1, restarts: 1}),
-	of(5, budget{campaigns: 1, appends: 1, copies: 1, badDisks: 1, powerCuts: 1}).tolerating(2),
+	of(5, budget{campaigns: 1, appends: 1, copies: 1, powerCuts: 1}).countingAtOnce(),
 	of(3, budget{campaigns: 2, appends: 1, copies: 1, powerCuts: 1}),
 }
 

@@ -18,8 +18,8 @@ import (
 // from the holders of its fence. After a power cut nobody may know, but the earlier incarnation is then one old disk among restarted ones.
 // A gateway reads the rosters of those whom it asks for a read index in the same way.
 //
-// A late message from a process that has died must not unseat its successor. So a life gets the seat only once it has
-// repeated the present one, which shows that it was running after that was given.
+// A late message from a process that has died must not unseat its successor. So a life gets the seat only once it has shown that
+// it was running after the present one was given: its log has that seat's entry, or it has heard of the seat.
 //
 // journal/one-life-of-a-replica.md has the designs that were rejected.
 
@@ -74,15 +74,25 @@ func (n *Node) forgetUnseated(index int) {
 	}
 }
 
+// seen returns the latest entry that this life can show to be older than its next message.
+func (n *Node) seen() grid.LogEnd {
+	end := grid.LogEnd{Index: n.Log.Last()}
+	end.Term, _ = n.Log.Term(end.Index)
+	if seat := n.roster[n.Self.Index].At; seat.Compare(end) > 0 {
+		return seat
+	}
+	return end
+}
+
 // maySeat reports whether we, as leader, can give a peer's present life its seat.
 func (n *Node) maySeat(index int) bool {
 	p, seat := &n.peers[index], n.roster[index]
-	return seat.Holder == p.incarnation || seat == p.knownSeat
+	return seat.Holder == p.incarnation || p.seen.Compare(seat.At) >= 0
 }
 
-// seat must come before the holder's fence is sent.
-func (n *Node) seat(index int, holder grid.Incarnation) {
+// seat must come before the entry is sent.
+func (n *Node) seat(index int, holder grid.Incarnation, entry uint64) {
 	if s := &n.roster[index]; s.Holder != holder {
-		*s = s.Next(n.term, holder)
+		*s = s.Next(grid.LogEnd{Term: n.term, Index: entry}, holder)
 	}
 }

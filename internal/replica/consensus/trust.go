@@ -317,11 +317,11 @@ func (n *Node) takeOffice() {
 	}
 	now := n.World.Elapsed()
 	n.vote.tookOfficeAt, n.vote.committedAt, n.vote.progressAt, n.vote.tried = now, now, now, int(n.Self.Index)
-	n.seat(int(n.Self.Index), t.incarnation)
+	n.seat(int(n.Self.Index), t.incarnation, n.Log.Last())
 	for i, p := range n.others {
 		p.fence, p.fencedAt, p.flowing = n.Log.Last(), now, false
 		if p.recovering && n.maySeat(i) {
-			n.seat(i, p.incarnation)
+			n.seat(i, p.incarnation, p.fence)
 		} else {
 			p.fence = 0
 		}
@@ -370,7 +370,7 @@ func (n *Node) track(index int) {
 func (n *Node) fence() {
 	for i, p := range n.others {
 		if p.recovering && p.fence == 0 && n.maySeat(i) && n.Propose(nil) {
-			n.seat(i, p.incarnation)
+			n.seat(i, p.incarnation, n.Log.Last()+1)
 			p.fencedAt = n.World.Elapsed()
 			n.Drive()
 			p.fence = n.Log.Last()

@@ -24,8 +24,8 @@ func TestAGatewayThatKnowsTooFewReplicasStillWaitsForAMajority(t *testing.T) {
 func TestAReplicaWhoseCopyHasItsSeatIsNotBelieved(t *testing.T) {
 	const original, twin = 5, 7
 	answers := []grid.Position{
-		{Incarnation: original, Roster: grid.Roster{{Term: 2, Number: 1, Holder: original}}},
-		{Incarnation: 9, Roster: grid.Roster{{Term: 2, Number: 2, Holder: twin}}},
+		{Incarnation: original, Roster: grid.Roster{{At: grid.LogEnd{Term: 2, Index: 1}, Holder: original}}},
+		{Incarnation: 9, Roster: grid.Roster{{At: grid.LogEnd{Term: 2, Index: 2}, Holder: twin}}},
 		{Incarnation: 11, End: grid.LogEnd{Index: 20}},
 	}
 	for _, order := range [][]uint16{{0, 1, 2}, {1, 0, 2}} {

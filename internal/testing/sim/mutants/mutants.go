@@ -224,7 +224,7 @@ var mutants = []mutant{
 	}}},
 	{"seat-a-life-that-may-be-dead", []edit{{
 		"internal/replica/consensus/roster.go",
-		"|| seat == p.knownSeat",
+		"|| p.seen.Compare(seat.At) >= 0",
 		"|| true",
 	}}},
 	{"trust-a-disk-that-is-founded-again", []edit{{
