@@ -36,6 +36,7 @@ type rules struct {
 	fencesTheUnseated    bool // a copy is given a fence before the seat
 	answersHideSeats     bool // only requests carry the roster
 	admissionHidesSeats  bool // a life that is admitted doesn't take its leader's roster
+	renewsNoSeat         bool // a leader that relies on restarted replicas leaves the others' seats as they are
 	forgetsRoster        bool // a replica that is opened again remembers its log, but not the roster
 	readsFromTheUnseated bool // a gateway doesn't read the rosters
 }

@@ -77,11 +77,11 @@ func (m *groupModel) settle(w *groupState) {
 }
 
 // readsStale reports whether some majority would give a gateway a read index below a committed entry: see package readindex.
-// Any log can win that ends no earlier than those of a majority less one. An original is believed only beside those that have not been told.
+// Any log can win that ends no earlier than those of a majority less one. An original or a copy is not believed beside one that says that it has lost its seat.
 func (m *groupModel) readsStale(w *groupState, without role) bool {
 	var ends []grid.LogEnd
 	for _, r := range w.replicas[:m.processes()] {
-		if r.role == without || r.role == absent || without == theCopy && r.told && !m.rules.readsFromTheUnseated {
+		if r.role == without || r.role == absent || (without == theCopy && r.seat == copysSeat || without == theOriginal && r.seat == renewedSeat) && !m.rules.readsFromTheUnseated {
 			continue
 		}
 		if r.class == counted || m.rules.readsFromAnyLife {
@@ -146,7 +146,9 @@ func (m *groupModel) prove(w *groupState, leader int) {
 			p.fence = c.entries.first()
 		}
 		if !r.admissible && m.rules.admissible(&p, (w.proven&c.entries).last(), match) {
-			r.admissible, r.told = true, r.told || w.replicas[leader].told && !m.rules.admissionHidesSeats
+			if r.admissible = true; !m.rules.admissionHidesSeats {
+				r.seat = max(r.seat, w.replicas[leader].seat)
+			}
 		}
 	}
 }
@@ -159,7 +161,7 @@ func (m *groupModel) commit(w *groupState, leader int) {
 		if c.entries&^w.committed&e.bit() == 0 {
 			continue
 		}
-		for _, v := range m.views(w, leader) {
+		for _, v := range m.views(w, leader, e.bit()) {
 			acks, recovered := 0, false
 			for i := range m.processes() {
 				r, acked := &w.replicas[i], i == leader
@@ -195,7 +197,9 @@ func (m *groupModel) forget(w *groupState, open set) {
 			r.answers[c] &= open &^ (w.proven & w.committed)
 		}
 		r.early &= open
-		r.untold &= open &^ (w.proven & w.committed)
+		for s := range r.answersAt {
+			r.answersAt[s] &= open &^ (w.proven & w.committed)
+		}
 		if r.newer &= open; r.class == rebuilding && r.admissible {
 			r.newer = 0
 		}

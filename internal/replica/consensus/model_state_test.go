@@ -108,26 +108,26 @@ type modelReplica struct {
 	class      class
 	runs       campaignID // as candidate or leader
 	admissible bool       // a leader has said so, and the replica may act on that at any time
-	told       bool       // that a copy has its original's seat
+	seat       seat
 
 	// What only the model knows:
-	fault    fault        // kept until the life is admitted, and for longer only if a goal asks about it
-	answers  [classes]set // the votes and acknowledgements of all its lives, by its status at the time
-	early    set          // the answers that this life has given while recovering
-	newer    set          // what has been made since this life began, while it is recovering
-	launched set          // its own campaigns, in any life
-	untold   set          // the answers that it has given without having been told
-	role     role
+	fault     fault        // kept until the life is admitted, and for longer only if a goal asks about it
+	answers   [classes]set // the votes and acknowledgements of all its lives, by its status at the time
+	early     set          // the answers that this life has given while recovering
+	newer     set          // what has been made since this life began, while it is recovering
+	launched  set          // its own campaigns, in any life
+	answersAt [seats]set   // its answers again, by the seat that it knew of
+	role      role
 }
 
 // shared is the part of a state that belongs to no replica.
 type shared struct {
 	entries   [maxEntries]entry
 	campaigns [maxCampaigns]campaign
-	made      set // the entries and campaigns that exist
-	proven    set // the entries that enough replicas have held, as fences
-	committed set // in their own term; all that is before one in its log goes with it
-	telling   set // the entries and campaigns of those who had been told
+	made      set        // the entries and campaigns that exist
+	proven    set        // the entries that enough replicas have held, as fences
+	committed set        // in their own term; all that is before one in its log goes with it
+	telling   [seats]set // the entries and campaigns, by the seat that their makers knew of
 	left      budget
 	finding   finding
 	wonBy     reason // why the latest election was won; kept only if a goal asks about it

@@ -151,7 +151,7 @@ func (t *turn) campaign() {
 			r := t.begin()
 			t.to.left.campaigns--
 			t.to.campaigns[c] = campaign{term: term, log: log}
-			t.create(t.to, c.bit(), r.told)
+			t.create(t.to, c.bit(), r.seat)
 			r.term, r.vote, r.log, r.runs = term, c, log, c
 			r.launched |= c.bit()
 			t.end(step{action: campaigns, entry: log})
@@ -160,13 +160,13 @@ func (t *turn) campaign() {
 }
 
 // create notes a new entry or campaign, which is newer than every life. An entry is a copy's fence only if it tells of the copy's seat.
-func (m *groupModel) create(w *groupState, made set, tells bool) {
-	if w.made |= made; tells {
-		w.telling |= made
+func (m *groupModel) create(w *groupState, made set, known seat) {
+	if w.made |= made; known != firstSeat {
+		w.telling[known] |= made
 	}
 	for i := range m.replicas {
 		r := &w.replicas[i]
-		if unseated := r.role == theCopy && made&allEntries != 0 && !tells && !m.rules.fencesTheUnseated; r.class != counted && !unseated {
+		if unseated := r.role == theCopy && made&allEntries != 0 && known != copysSeat && !m.rules.fencesTheUnseated; r.class != counted && !unseated {
 			r.newer |= made
 		}
 	}
@@ -198,14 +198,14 @@ func (t *turn) vote(c campaignID) {
 	}
 	r := t.begin()
 	r.term, r.vote, r.runs = asked.term, c, 0
-	t.answer(r, c.bit(), w.telling&c.bit() != 0)
+	t.answer(r, c.bit(), w.seatIn(c.bit()))
 	t.end(step{action: votes, campaign: c})
 }
 
-// answer gives one to a request that may tell of a copy's seat. An original that is told would stop, so its answer only adds states.
-func (t *turn) answer(r *modelReplica, s set, tells bool) {
-	if r.told = r.told || tells; !r.told && t.budget.copies > 0 {
-		r.untold |= s
+// answer gives one to a request that tells of a seat. One that has lost its own would stop, so its answer only adds states.
+func (t *turn) answer(r *modelReplica, s set, told seat) {
+	if r.seat = max(r.seat, told); t.budget.copies > 0 {
+		r.answersAt[r.seat] |= s
 	}
 	r.answers[r.class] |= s
 	if r.class != counted {
@@ -228,8 +228,10 @@ func (m *groupModel) appendEntry(w *groupState, leader int) {
 	r, e := &w.replicas[leader], entryID(w.made.last()+1)
 	w.entries[e] = entry{term: r.term, log: w.entries[r.log].log | e.bit()}
 	w.campaigns[r.runs].entries |= e.bit()
-	r.told = r.told || r.role == theCopy // it seats itself
-	m.create(w, e.bit(), r.told)
+	if r.role == theCopy { // it seats itself
+		r.seat = max(r.seat, copysSeat)
+	}
+	m.create(w, e.bit(), r.seat)
 	r.log = e
 }
 
@@ -272,7 +274,7 @@ func (t *turn) take(c campaignID) {
 			r.term, r.vote = leader.term, 0
 		}
 		r.log, r.runs = log, 0
-		t.answer(r, held, w.telling&leader.entries&e.bit() != 0)
+		t.answer(r, held, w.seatIn(leader.entries&e.bit()))
 		t.end(step{action: takes, campaign: c, entry: e})
 	}
 }
@@ -389,7 +391,9 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 		r.term, r.vote, r.log = 1, 0, 0
 	}
 	r.admissible, r.early, r.newer, r.fault = false, 0, 0, f
-	r.told = r.told && (f == lostState || f == reopened && !m.rules.forgetsRoster)
+	if f != lostState && (f != reopened || m.rules.forgetsRoster) {
+		r.seat = firstSeat
+	}
 	switch {
 	case f == lostState:
 		r.class = rebuilding

@@ -154,6 +154,20 @@ func TestACopiedReplicaLowersNoReadIndex(t *testing.T) {
 	}
 }
 
+// The harm shows in a read index one election before it does in a lost entry.
+func TestASeatIsRenewedOnceOthersMayHaveForgottenIt(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	m := &groupModel{bounds: of(3, budget{campaigns: 1, appends: 2, copies: 1, restarts: 2}).countingAtOnce(), rules: realRules()}
+	if m.reading = true; search(t, m) != noFinding {
+		t.Error("the rules are unsafe")
+	}
+	if m.rules.renewsNoSeat = true; search(t, m) != staleRead {
+		t.Error("no seat need be renewed")
+	}
+}
+
 func TestTheModelFindsPastBugs(t *testing.T) {
 	expectHarm(t, pastBugs)
 	if *large {

@@ -15,7 +15,9 @@ import (
 //
 // So all who hold a fence know of the seat. They are a majority without that replica, and any quorum with the earlier incarnation
 // has one of them, whose answer brings the news. A replica that restarts learns the roster from the leader that admits it, which has it
-// from the holders of its fence. After a power cut nobody may know, but the earlier incarnation is then one old disk among restarted ones.
+// from the holders of its fence.
+// If a majority has restarted, nobody may know. The earlier incarnation is then one old disk among restarted ones. A leader that
+// relies on it renews its seat, so that the later one can't come back and count beside it.
 // A gateway reads the rosters of those whom it asks for a read index in the same way.
 //
 // A late message from a process that has died must not unseat its successor. So a life gets the seat only once it has shown that
@@ -88,6 +90,17 @@ func (n *Node) seen() grid.LogEnd {
 func (n *Node) maySeat(index int) bool {
 	p, seat := &n.peers[index], n.roster[index]
 	return seat.Holder == p.incarnation || p.seen.Compare(seat.At) >= 0
+}
+
+// renewSeats is for a fence that has been proven with the help of replicas which have restarted, and forgotten the roster.
+func (n *Node) renewSeats(fence uint64) {
+	at := grid.LogEnd{Term: n.term, Index: fence}
+	for i := range n.peers {
+		p, seat := &n.peers[i], &n.roster[i]
+		if holder := i == int(n.Self.Index) || p.counts() && p.holds(fence, n.trust.match[i]); holder && *seat != (grid.Seat{}) && at.Compare(seat.At) > 0 {
+			seat.At = at
+		}
+	}
 }
 
 // seat must come before the entry is sent.

@@ -174,6 +174,27 @@ func TestOnlyOneCopyOfAReplicaCounts(t *testing.T) {
 	}
 }
 
+// The two that knew of the copy lose power, and come back with the help of the original.
+func TestOnlyOneCopyCountsAfterTheOthersHaveForgottenBoth(t *testing.T) {
+	g, a, b, c := newTrio(t)
+	b.cutOff = true
+	twin := g.start(b.Self.Index, b.copyDisk(), Memory{})
+	g.pass()
+	a.life.End()
+	c.life.End()
+	g.pass()
+	twin.cutOff, b.cutOff = true, false
+	b.life.Listen(b)
+	a, c = g.start(a.Self.Index, a.copyDisk(), Memory{}), g.start(c.Self.Index, c.copyDisk(), Memory{})
+	if !g.commits(a, b, c) || !b.Trusted() {
+		t.Fatal("the original has had no part in a commit")
+	}
+	a.cutOff, b.cutOff, twin.cutOff = true, true, false
+	if twin.life.Listen(twin); g.commits(c, twin) || !errors.Is(twin.failure, ErrUnseated) {
+		t.Errorf("the copy counts too, or has stopped with %v", twin.failure)
+	}
+}
+
 func TestALateMessageOfADeadProcessUnseatsNobody(t *testing.T) {
 	g, a, b, c := newTrio(t)
 	b.life.End()

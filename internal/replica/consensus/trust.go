@@ -436,7 +436,9 @@ func (n *Node) prove(fence uint64, since time.Duration) {
 		}
 	}
 	if n.enough(holders, n.vote.waited || n.Limits.Patience.Reached(n.World.Elapsed()-since)) {
-		t.proven = fence
+		if t.proven = fence; holders.counted < grid.Majority(n.Replicas) {
+			n.renewSeats(fence)
+		}
 	}
 }
 
