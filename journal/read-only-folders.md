@@ -23,5 +23,6 @@ If a start took the folder's first disk, a group whose volumes were all lost wou
 ## What is weaker
 
 A writable folder refuses a second founding, and notices data that was swapped or mounted late. Here both records are lost with the volume, so both cases count as an old disk, of which a group tolerates a minority.
+A disk that is founded again has since come to count as [an empty one](one-life-of-a-replica.md#a-disk-that-is-founded-again).
 
 The `Containerfile` has not been built, for want of a container engine. A test runs nodes from folders that can't be written, and checks that they stay as they were.

@@ -87,3 +87,19 @@ func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
+
+// A replica does this once for each flush of its log.
+func BenchmarkWrite(b *testing.B) {
+	folder := b.TempDir()
+	p, _, err := Open(folder, "owner")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer Forget(folder)
+	defer p.Close()
+	for content := make([]byte, 160); b.Loop(); {
+		if err := p.Write(content); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
