@@ -33,7 +33,10 @@ To exit would not end that, since a supervisor starts a node again.
 A search may copy one replica once, to an old disk. The original then runs beside it, and never fails. The roster is cut down to three seats, in a fixed order, so the model has no copy that gets its seat back after a renewal.
 `TestEachClauseIsNeeded` finds harm without the seat before the fence, without the roster in answers, and without it in a reopened replica's memory.
 
-LARGE
+That an admission carries the roster is not shown to be needed: without it there is no finding in 10,088,923 states of a group of 5 with one election.
+
+No search with a copy has a finding. Six small ones, for groups of 3 and 5, have 1,611,637 states in all. Three with `-large` have 0.3, 4.7 and 10.4 million, and the one of renewals 1.9 million.
+The model only restates the rule for a disk that is founded again, and leans on the pre-vote for it. The tests of real nodes check that rule.
 
 ## What it costs
 

@@ -35,7 +35,6 @@ type rules struct {
 	countsTheUnseated    bool // an original counts though its copy has the seat
 	fencesTheUnseated    bool // a copy is given a fence before the seat
 	answersHideSeats     bool // only requests carry the roster
-	admissionHidesSeats  bool // a life that is admitted doesn't take its leader's roster
 	renewsNoSeat         bool // a leader that relies on restarted replicas leaves the others' seats as they are
 	forgetsRoster        bool // a replica that is opened again remembers its log, but not the roster
 	readsFromTheUnseated bool // a gateway doesn't read the rosters
@@ -119,7 +118,6 @@ var deepBugs = []mutant{
 	{"a recovering life holds a fence that is older than it", of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 2}), func(r *rules) {
 		r.holds = func(_ *peer, fence, match uint64) bool { return match >= fence }
 	}},
-	{"an admission brings no news of seats", of(5, budget{campaigns: 1, appends: 2, copies: 1, restarts: 1}), func(r *rules) { r.admissionHidesSeats = true }},
 }
 
 // missingClauses leave out each of the other clauses in turn. journal/consensus-model.md lists those that

@@ -146,9 +146,7 @@ func (m *groupModel) prove(w *groupState, leader int) {
 			p.fence = c.entries.first()
 		}
 		if !r.admissible && m.rules.admissible(&p, (w.proven&c.entries).last(), match) {
-			if r.admissible = true; !m.rules.admissionHidesSeats {
-				r.seat = max(r.seat, w.replicas[leader].seat)
-			}
+			r.admissible, r.seat = true, max(r.seat, w.replicas[leader].seat)
 		}
 	}
 }
