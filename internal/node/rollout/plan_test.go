@@ -26,7 +26,7 @@ import (
 
 var (
 	oldProgram, newProgram = program.Sum(strings.Repeat("01", 32)), program.Sum(strings.Repeat("02", 32))
-	oldFormats             = versions.Set{26, 7, 19, 6, 6, 4}
+	oldFormats             = versions.Set{27, 8, 20, 7, 6, 4}
 )
 
 // A fakeGrid has group 0 and a registry, of three replicas each, and two gateways. Its nodes do at once what they are told.
