@@ -31,7 +31,7 @@ type readers struct {
 type reader struct {
 	flying     int
 	serves     bool
-	path       grid.Path // by which it has answered
+	path       grid.Path // by which it has answered. The leader is reached by the path of the calls
 	pathRound  uint64    // that round
 	unanswered bool
 	askedAt    time.Duration // first, since it last answered
@@ -157,8 +157,12 @@ func (r *querier) sendFrame(rs *readers, i int) {
 			replica.unanswered, replica.askedAt = true, r.now
 		}
 	}
-	r.links.sendBy(replica.path, to, append(header.Frame(make([]byte, 0, 24+len(replica.queries))), replica.queries...))
-	if replica.asks && replica.path.Relayed { // the direct path may work again
+	path := replica.path
+	if rs.group.leads(to.Index) && rs.group.usable() {
+		path = rs.group.path.Path // a round is complete without the leader, but only the leader says that a cut is open
+	}
+	r.links.sendBy(path, to, append(header.Frame(make([]byte, 0, 24+len(replica.queries))), replica.queries...))
+	if replica.asks && path.Relayed { // the direct path may work again
 		r.links.sendBy(grid.Path{}, to, header.Frame(nil))
 	}
 	if replica.asks, replica.queries = false, replica.queries[:0]; cap(replica.queries) > 2*r.limits.FrameBytes.Get() {
