@@ -149,8 +149,8 @@ func (l *links) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadersh
 			l.counts.leaders.Add(1)
 		}
 		g.suspect, g.heard, g.backAt = false, l.now, l.now
-		if news {
-			l.sendBy(g.path.Path, g.leaderNode(), l.probeFrame(g)) // its reading of this gateway's clock may be old
+		if news || rerouted {
+			l.sendProbe(g.path.Path, g, g.leader.Index) // its reading of this gateway's clock may be old, and so may its path here
 		}
 		l.regained(g)
 	case g.leads(from) && !claims:

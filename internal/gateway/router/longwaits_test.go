@@ -15,7 +15,7 @@ import (
 func (s *script) wantLongWaits(want string) {
 	s.Helper()
 	got, clock := "", new(control.Clock)
-	if err := proto.Unmarshal(s.links.probeFrame(s.links.groups[0])[1:], clock); err != nil {
+	if err := proto.Unmarshal(s.links.probeFrame(grid.Path{}, s.links.groups[0])[1:], clock); err != nil {
 		s.Fatal(err)
 	}
 	for _, w := range clock.LongWaits {

@@ -27,11 +27,17 @@ func (l *links) sendBy(p grid.Path, to grid.NodeID, frame []byte) {
 	l.world.Send(p.Next(to), grid.Urgent, p.Wrap(l.self(), to, frame))
 }
 
+func (l *links) sendProbe(p grid.Path, g *group, replica uint16) {
+	l.sendBy(p, grid.NodeID{Group: g.id, Index: replica}, l.probeFrame(p, g))
+}
+
 // probeFrame carries this gateway's clock and the group's last time, against which the group checks its own: see replica/clocks/wall.go.
-// It also carries the long waits for the group's services, so that any gateway's status can show them.
-func (l *links) probeFrame(g *group) []byte {
+// It also carries the long waits for the group's services, so that any gateway's status can show them. And it says whether its path
+// is the group's, since a leader may have requests to offer to a gateway that has no calls for it.
+func (l *links) probeFrame(p grid.Path, g *group) []byte {
 	clock := &control.Clock{
 		Shown: int64(l.world.Now()), Followed: int64(l.wall.Now()), Gateways: uint32(len(l.cfg.Gateways())), LongWaits: g.longWaits,
+		ChosenPath: p == g.path.Path,
 	}
 	if g.time.Wall != 0 {
 		clock.Carried, clock.CarriedOffset = int64(g.time.Wall.Add(l.now-g.timeAt)), int64(g.time.Wall-g.time.Steady)
@@ -65,20 +71,20 @@ func (l *links) survey(g *group) {
 	}
 	l.checkPath(g)
 	if g.surveyed = (g.surveyed + 1) % uint16(l.cfg.Sizes(g.id)); !g.leads(g.surveyed) {
-		l.sendBy(grid.Path{}, grid.NodeID{Group: g.id, Index: g.surveyed}, l.probeFrame(g))
+		l.sendProbe(grid.Path{}, g, g.surveyed)
 	}
 }
 
 func (l *links) probeBy(p grid.Path, g *group) {
 	for i := range l.cfg.Sizes(g.id) {
-		l.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, l.probeFrame(g))
+		l.sendProbe(p, g, uint16(i))
 	}
 }
 
 // checkPath probes the leader alone. Its outcomes don't show that it still hears us: they may be for old calls.
 func (l *links) checkPath(g *group) {
 	l.noteProbe(g)
-	l.sendBy(g.path.Path, g.leaderNode(), l.probeFrame(g))
+	l.sendProbe(g.path.Path, g, g.leader.Index)
 }
 
 func (l *links) noteProbe(g *group) {
@@ -100,7 +106,7 @@ func (l *links) broken(g *group) bool { return l.limits.RelayAfter.Reached(l.unc
 // tryRelay takes the word of a follower that has just been heard from directly.
 func (l *links) tryRelay(g *group, follower, leader uint16) {
 	if l.broken(g) {
-		l.sendBy(grid.Through(grid.NodeID{Group: g.id, Index: follower}), grid.NodeID{Group: g.id, Index: leader}, l.probeFrame(g))
+		l.sendProbe(grid.Through(grid.NodeID{Group: g.id, Index: follower}), g, leader)
 	}
 }
 

@@ -6868,6 +6868,7 @@ type Clock struct {
 	LongWaits     []*LongWait            `protobuf:"bytes,4,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                 // in a gateway's probe, those of its clients' calls to the group's services
 	Carried       int64                  `protobuf:"varint,1600,opt,name=carried,proto3" json:"carried,omitempty"`                                  // in a gateway's probe, the group's wall time as it last heard it, carried on by its monotonic clock; or 0
 	CarriedOffset int64                  `protobuf:"varint,1601,opt,name=carried_offset,json=carriedOffset,proto3" json:"carried_offset,omitempty"` // the group's wall time less its steady time, when it heard that
+	ChosenPath    bool                   `protobuf:"varint,5230,opt,name=chosen_path,json=chosenPath,proto3" json:"chosen_path,omitempty"`          // a gateway's probe has come by the path that its calls take, and not by one that it only tries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6942,6 +6943,13 @@ func (x *Clock) GetCarriedOffset() int64 {
 		return x.CarriedOffset
 	}
 	return 0
+}
+
+func (x *Clock) GetChosenPath() bool {
+	if x != nil {
+		return x.ChosenPath
+	}
+	return false
 }
 
 type GatewayClock struct {
@@ -9004,7 +9012,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
 	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\x121\n" +
 	"\x04slow\x18n \x03(\v2\x1d.meridian.control.SlowReplicaR\x04slow\x128\n" +
-	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\xd3\x01\n" +
+	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\xf5\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
@@ -9012,7 +9020,9 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"long_waits\x18\x04 \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\x12\x19\n" +
 	"\acarried\x18\xc0\f \x01(\x03R\acarried\x12&\n" +
-	"\x0ecarried_offset\x18\xc1\f \x01(\x03R\rcarriedOffset\"S\n" +
+	"\x0ecarried_offset\x18\xc1\f \x01(\x03R\rcarriedOffset\x12 \n" +
+	"\vchosen_path\x18\xee( \x01(\bR\n" +
+	"chosenPath\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"}\n" +
