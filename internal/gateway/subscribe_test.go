@@ -23,6 +23,8 @@ type endlessTopics struct{}
 
 func (endlessTopics) PartitionOf(address string) string { return address }
 
+func (endlessTopics) HearsPeers(_ time.Duration, done func(bool)) { done(true) }
+
 func (endlessTopics) Ask(grid.GroupID, *control.Question, time.Duration, func(*control.Report, error)) {
 }
 

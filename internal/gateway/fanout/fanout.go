@@ -25,6 +25,7 @@ type Router interface {
 	Query([]router.Query, func(router.Outcome))
 	Ask(grid.GroupID, *control.Question, time.Duration, func(*control.Report, error))
 	PartitionOf(address string) string
+	HearsPeers(time.Duration, func(bool))
 }
 
 // A Hub has all of a gateway's listeners. Its methods, and theirs, may be called from any goroutine.
@@ -37,6 +38,7 @@ type Hub struct {
 	topics     map[topicKey]*topic
 	byHeadline map[events.Headline]topicSet
 	feeds      map[grid.GroupID]*feed
+	unread     topicSet // see stranded.go
 	recent     recentPool
 	serial     uint64 // of the last topic
 
@@ -48,7 +50,7 @@ type Hub struct {
 func New(r Router, w world.World, l *limits.Set) *Hub {
 	h := &Hub{
 		router: r, world: w, lane: w.NewLane("fanout", world.Query), limits: &l.OrDefault().Fanout,
-		topics: map[topicKey]*topic{}, byHeadline: map[events.Headline]topicSet{}, feeds: map[grid.GroupID]*feed{},
+		topics: map[topicKey]*topic{}, byHeadline: map[events.Headline]topicSet{}, feeds: map[grid.GroupID]*feed{}, unread: topicSet{},
 	}
 	h.recent = recentPool{lane: h.lane, limits: h.limits, byTenant: map[string]int{}}
 	return h
@@ -77,6 +79,7 @@ type Delivery struct {
 	Text          [][]byte // server-sent events, in parts. Listeners share those, so they must not be changed. It is valid until Next
 	Bytes, Events int      // in that
 	// Failure, if it is set, ends the subscription: the service is unknown, deleted, or closed to the caller.
+	// If it is Unavailable, the listener should go on at another gateway.
 	Failure *router.Outcome
 }
 
@@ -97,7 +100,7 @@ type Listener struct {
 }
 
 // Join calls deliver once the topic has been read anew, for the caller's tenant. If the subscription begins at the end, the text then says
-// where that is. The hub tries for as long as it takes. It calls deliver on its lane, and that must not block.
+// where that is. The hub tries for as long as it takes, unless it is cut off. It calls deliver on its lane, and that must not block.
 func (h *Hub) Join(s Subscription, deliver func(Delivery)) *Listener {
 	l := &Listener{hub: h, deliver: deliver, at: s.After, atEnd: s.AtEnd}
 	l.next = func() {

@@ -27,9 +27,14 @@ type feed struct {
 
 type topicSet map[*topic]struct{}
 
-// disturb has them read again, in an order that a simulation can repeat.
+// sorted returns them in an order that a simulation can repeat.
+func (s topicSet) sorted() []*topic {
+	return slices.SortedFunc(maps.Keys(s), func(a, b *topic) int { return cmp.Compare(a.serial, b.serial) })
+}
+
+// disturb has them read again.
 func (s topicSet) disturb() {
-	for _, t := range slices.SortedFunc(maps.Keys(s), func(a, b *topic) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, t := range s.sorted() {
 		t.stale = true
 		t.read()
 	}

@@ -176,7 +176,9 @@ func (t *topic) take(request events.Request, o router.Outcome) {
 	case o.Code == outcome.Rejected || o.Code == outcome.UnknownAddress:
 		t.fail(&o)
 	case o.Code != outcome.Replied || err != nil || page.NotYet:
-		t.rest(o.RetryAfter)
+		if t.rest(o.RetryAfter); o.Code == outcome.Unavailable {
+			t.hub.noteUnread(t)
+		}
 		return
 	default:
 		t.hub.follow(t, o.Route.Owner, page.Index)

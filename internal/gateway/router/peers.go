@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/protocol/control"
@@ -18,6 +20,25 @@ func (r *Router) Peers() (peers []grid.NodeID) {
 		}
 	}
 	return peers
+}
+
+// HearsPeers tells done whether all other gateways answer in time. If they do, each serves as a relay, so none of them reaches
+// a group that this one can't.
+func (r *Router) HearsPeers(timeout time.Duration, done func(bool)) {
+	r.do(func() {
+		peers := r.Peers()
+		left, all := len(peers), true
+		if left == 0 {
+			done(true)
+		}
+		for _, peer := range peers {
+			r.asker.ask(&exchange{node: peer}, new(control.Question), timeout, func(_ *control.Report, err error) {
+				if left, all = left-1, all && err == nil; left == 0 {
+					done(all)
+				}
+			})
+		}
+	})
 }
 
 // FixedGateways is Config.Gateways for a grid that keeps the n that it began with.

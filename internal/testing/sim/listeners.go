@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/gateway/fanout"
 	"meridian/internal/protocol/events"
+	code "meridian/internal/protocol/outcome"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -51,6 +52,11 @@ func (l *listener) connect() {
 	subscription := fanout.Subscription{Address: l.address, Request: events.Request{Topic: l.topic, After: l.at, AtEnd: l.atEnd}}
 	l.member = through.hub.Join(subscription, func(d fanout.Delivery) {
 		if l.connection != connection {
+			return
+		} else if d.Failure != nil && d.Failure.Code == code.Unavailable {
+			s.count("listener is let go")
+			l.connection++
+			s.After(0, l.connect)
 			return
 		}
 		l.take(d, seen)
