@@ -342,6 +342,25 @@ func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 	}
 }
 
+// tokenGrace is for how long a plain call or query outlives its token, counted from its own start. Users' tokens expire often, and
+// without it each expiry would leave the outcomes of some quick calls unknown.
+const tokenGrace = 2 * time.Second
+
+// bindIfSlow is bind for a request that has tokenGrace.
+func (b *bearer) bindIfSlow(parent context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(parent)
+	slow := time.AfterFunc(tokenGrace, func() {
+		bound, stop := b.bind(ctx)
+		defer stop()
+		<-bound.Done()
+		cancel()
+	})
+	return ctx, func() {
+		slow.Stop()
+		cancel()
+	}
+}
+
 // ended returns why a token that was let in is no longer valid, or nil.
 func (b *bearer) ended() error {
 	if b.valid.Err() != nil {

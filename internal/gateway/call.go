@@ -245,7 +245,9 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 	if d != nil {
 		return d.ending()
 	}
-	return g.call(r.Context(), b, &c, room)
+	ctx, stop := b.bindIfSlow(r.Context())
+	defer stop()
+	return g.call(ctx, b, &c, room)
 }
 
 // takeBody reserves room for a request's body, and reads it. It skips that of a request which has been denied, before or now.

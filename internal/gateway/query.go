@@ -110,7 +110,9 @@ func (g *Gateway) queryFromRequest(w http.ResponseWriter, r *http.Request, b *be
 	if inURL != nil {
 		c.Body = inURL
 	}
-	return g.query(r.Context(), b, &c, room)
+	ctx, stop := b.bindIfSlow(r.Context())
+	defer stop()
+	return g.query(ctx, b, &c, room)
 }
 
 // parseQuery reads all of a query but a body that follows the headers.
