@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -39,16 +40,15 @@ type Subscription struct {
 	gateway int
 	err     error // that has ended it
 
-	stream  *events.Reader // nil while there is no connection
-	hangUp  func()
-	silence *time.Timer // calls that
+	stream *events.Reader // nil while there is no connection
+	hangUp func()
 }
 
 const (
-	// joinTimeout is how long a gateway may take to find a topic, before the next is tried.
-	joinTimeout = 5 * time.Second
+	// These bound how long a gateway may take to find a topic, before the next is tried.
+	shortestJoin, longestJoin = time.Second, 5 * time.Second
 	// streamSilence is that after which a gateway is taken for dead.
-	streamSilence = 2*events.HeartbeatEvery + joinTimeout
+	streamSilence = 2*events.HeartbeatEvery + longestJoin
 )
 
 // Subscribe follows a topic of a service or of an instance, from the event after the one with an id, or FromNow, or FromStart.
@@ -82,10 +82,11 @@ func (s *Subscription) Next() (Event, error) {
 		block, err := s.read()
 		switch {
 		case err != nil:
+			s.gateway++
 			s.disconnect()
 		case block.Kind == events.Published || block.Kind == events.Gap:
 			return Event{ID: block.ID, Body: block.Body, Gap: block.Kind == events.Gap}, nil
-		case block.Kind == events.End: // if its reason lasts, the next gateway gives it too
+		case block.Kind == events.End: // if its reason lasts, the gateway gives it again
 			s.disconnect()
 		}
 	}
@@ -100,8 +101,6 @@ func (s *Subscription) LastID() string { return s.after }
 func (s *Subscription) Close() { s.cancel() }
 
 func (s *Subscription) read() (events.Block, error) {
-	s.silence.Reset(streamSilence)
-	defer s.silence.Stop()
 	block, err := s.stream.Next()
 	if block.ID != "" {
 		s.after = block.ID
@@ -109,10 +108,22 @@ func (s *Subscription) read() (events.Block, error) {
 	return block, err
 }
 
+// A watchedBody hangs up when a read brings nothing for streamSilence. On a slow link a whole event may take longer.
+type watchedBody struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.silence.Reset(streamSilence)
+	defer b.silence.Stop()
+	return b.Reader.Read(p)
+}
+
 // disconnect pauses for a moment at random, since many listeners lose a gateway together.
 func (s *Subscription) disconnect() {
 	s.hangUp()
-	s.stream, s.gateway = nil, s.gateway+1
+	s.stream = nil
 	s.pause(shortestPause)
 }
 
@@ -162,12 +173,19 @@ func (s *Subscription) connect() error {
 	}
 }
 
+// joinTimeout is one gateway's share of the timeout, so that a silent one leaves time for the others.
+func (c *Client) joinTimeout() time.Duration {
+	share := c.cfg.Timeout / time.Duration(len(c.gateways)+1)
+	return min(longestJoin, max(share, min(shortestJoin, c.cfg.Timeout/2)))
+}
+
 func (s *Subscription) attempt(token string, gateway *url.URL) (err error) {
 	ctx, hangUp := context.WithCancel(s.ctx)
-	wait := min(joinTimeout, s.client.cfg.Timeout)
-	s.hangUp, s.silence = hangUp, time.AfterFunc(wait+shortestSilence, hangUp)
+	wait := s.client.joinTimeout()
+	silence := time.AfterFunc(wait+shortestSilence, hangUp)
+	s.hangUp = hangUp
 	defer func() {
-		if s.silence.Stop(); err != nil {
+		if silence.Stop(); err != nil {
 			s.stream = nil
 			hangUp()
 		}
@@ -187,7 +205,7 @@ func (s *Subscription) attempt(token string, gateway *url.URL) (err error) {
 		return err
 	}
 	context.AfterFunc(ctx, func() { response.Body.Close() })
-	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != events.ContentType {
+	if mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); response.StatusCode != http.StatusOK || mediaType != events.ContentType {
 		var problem outcome.Problem
 		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&problem) // anything else leaves no code
 		if code, ok := outcome.Parse(problem.Code); ok && code.Kind() != outcome.Unknown {
@@ -195,7 +213,7 @@ func (s *Subscription) attempt(token string, gateway *url.URL) (err error) {
 		}
 		return proxyError(response)
 	}
-	s.stream = events.NewReader(response.Body)
+	s.stream = events.NewReader(watchedBody{response.Body, silence})
 	_, err = s.read() // the first block has the position of one that begins now
 	return err
 }

@@ -100,7 +100,7 @@ const smallBodyBytes = 1024; // take no longer than a request with none
 const clockSlackMs = 30_000; // clocks that differ by less cause no refusal
 const owedBytes = 512; // a reply of this size is acknowledged even if no call follows,
 const ackDelayMs = 250; // after this long
-const joinMs = 5000; // for a gateway to find a topic
+const shortestJoinMs = 1000, longestJoinMs = 5000; // for a gateway to find a topic
 const streamSilenceMs = 25_000; // it sends a heartbeat every 10 s
 
 // A browser or a proxy may send a request again, and show only the second answer.
@@ -173,14 +173,18 @@ export class Client {
    */
   async subscribe(address: string, topic: string, after = ""): Promise<Subscription> {
     const path = pathOf([address, topic]);
-    return new Subscription(after, (from, closed) => this.openStream(path, from, closed)).open();
+    return new Subscription(after, (from, closed, lost) => this.openStream(path, from, closed, lost)).open();
   }
 
-  private async openStream(path: string, after: string, closed: AbortSignal): Promise<Stream> {
-    for (let attempt = 0, wait = waitOf(this.options.timeoutMs ?? 30_000); ; attempt++) {
+  private async openStream(path: string, after: string, closed: AbortSignal, lost?: Stream): Promise<Stream> {
+    if (lost?.gateway === this.gateway) this.gateway = (this.gateway + 1) % this.gateways.length;
+    // Each gateway has a share of the timeout, so that a silent one leaves time for the others.
+    const timeoutMs = this.options.timeoutMs ?? 30_000, share = timeoutMs / (this.gateways.length + 1);
+    const joinMs = Math.ceil(Math.min(longestJoinMs, Math.max(share, Math.min(shortestJoinMs, timeoutMs / 2))));
+    for (let attempt = 0, wait = waitOf(timeoutMs); ; attempt++) {
       const token = this.tokenFor(wait), secret = await this.secretOf(token, wait);
       if (typeof secret !== "string") throw failure(secret);
-      const gateway = this.gateway, stream = new Stream(closed);
+      const gateway = this.gateway, stream = new Stream(gateway, joinMs + answerMs, closed);
       let problem: Problem;
       try {
         const headers = { Authorization: `Bearer ${secret}`, "Meridian-Timeout": `${joinMs}` };
@@ -499,23 +503,23 @@ export class Subscription implements AsyncIterableIterator<Published> {
   constructor(
     /** The id from which another subscription would go on. */
     public lastId: string,
-    private readonly connect: (after: string, closed: AbortSignal) => Promise<Stream>,
+    private readonly connect: (after: string, closed: AbortSignal, lost?: Stream) => Promise<Stream>,
   ) {}
 
   /** Is called by Client.subscribe. */
-  async open(): Promise<this> {
-    this.stream = await this.connect(this.lastId, this.closing.signal);
+  async open(lost = false): Promise<this> {
+    this.stream = await this.connect(this.lastId, this.closing.signal, lost ? this.stream : undefined);
     this.lastId = this.stream.position ?? this.lastId;
     return this;
   }
 
   async next(): Promise<IteratorResult<Published, undefined>> {
     while (!this.closing.signal.aborted) {
-      const { id, event, data } = (await this.stream!.read().catch(() => undefined)) ?? { event: "end" };
-      if (event === "end") { // if its reason lasts, the next gateway gives it too
+      const block = await this.stream!.read().catch(() => undefined), { id, event, data } = block ?? { event: "end" };
+      if (event === "end") { // if its reason lasts, the gateway gives it again
         this.stream!.close();
         await pause(2, waitOf(Infinity));
-        await this.open().catch((error) => { if (!this.closing.signal.aborted) throw error; });
+        await this.open(!block && !this.closing.signal.aborted).catch((error) => { if (!this.closing.signal.aborted) throw error; });
       } else if (id !== undefined && data !== undefined) {
         const gap = event === "gap", text = gap ? "" : data;
         const body = event === "base64" ? fromBase64(data) : new TextEncoder().encode(text);
@@ -542,13 +546,14 @@ export class Subscription implements AsyncIterableIterator<Published> {
 /** A Stream is one response of server-sent events. */
 class Stream {
   position?: string; // that it has named at its beginning
-  readonly watch = new Watch(joinMs + answerMs, Infinity);
+  readonly watch: Watch;
   readonly close = () => this.watch.abort();
   private readonly decoder = new TextDecoder();
   private reader?: BodyReader;
   private unread = "";
 
-  constructor(closed: AbortSignal) {
+  constructor(readonly gateway: number, private readonly openingMs: number, closed: AbortSignal) {
+    this.watch = new Watch(openingMs, Infinity);
     closed.addEventListener("abort", this.close);
     this.watch.late.catch(() => {
       closed.removeEventListener("abort", this.close);
@@ -574,7 +579,7 @@ class Stream {
   async read(): Promise<{ id?: string; event?: string; data?: string }> {
     let end: number;
     while ((end = this.unread.indexOf("\n\n")) < 0) {
-      this.watch.extend(streamSilenceMs - joinMs - answerMs);
+      this.watch.extend(streamSilenceMs - this.openingMs);
       const part = await this.reader!.read().finally(() => this.watch.stop());
       if (part.done) throw new Error("its stream has ended");
       this.unread += this.decoder.decode(part.value, { stream: true });
@@ -685,7 +690,10 @@ function requestInNode(module: (name: string) => any, url: string, { method, hea
         json: () => module("stream/consumers").json(answer),
       });
     });
-    watch.late.catch((error) => request.destroy(error));
+    watch.late.catch((error) => {
+      reject(error);
+      request.destroy(); // with no error: once the response is whole, Node would emit that on a socket that has no listener
+    });
     request.on("error", reject).end(body);
   });
 }
