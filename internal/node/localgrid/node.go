@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	stopTimeout = 10 * time.Second // for a clean stop, and again for a kill
+	stopTimeout = 21 * time.Second // for a clean stop, which a node ends by itself after 20 s, and again for a kill
 	exitPoll    = 5 * time.Millisecond
 )
 
