@@ -6,20 +6,29 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"meridian/internal/gateway/egress"
+	"meridian/internal/gateway/router"
 	"meridian/internal/protocol/outside"
 )
 
 const (
-	// drainTimeout is how long a gateway that stops waits for its requests to the outside. One that is AtMostOnce is otherwise Lost.
-	drainTimeout = 2 * time.Second
-	drainPoll    = 5 * time.Millisecond
+	// drainTimeout is how long a gateway that stops waits for its requests to the outside. It leaves room in stopTimeout.
+	drainTimeout = 15 * time.Second
+	// reportTimeout is how long it then waits for the groups to take its word on those that it has given up.
+	reportTimeout = 250 * time.Millisecond
+	drainPoll     = 5 * time.Millisecond
 )
 
-func drain(s *egress.Sender) {
-	s.Drain()
-	for began := time.Now(); s.Stats().Open > 0 && time.Since(began) < drainTimeout; {
-		time.Sleep(drainPoll)
+// finishRequests follows Sender.Drain. It waits for the open requests until a deadline, and then reports those that are left.
+// If no group has a leader, as when the whole grid stops, nobody would hear of them.
+func finishRequests(s *egress.Sender, r *router.Router, deadline time.Time) {
+	await := func(deadline time.Time) {
+		for s.Stats().Open > 0 && r.Stats().Leaders > 0 && time.Now().Before(deadline) {
+			time.Sleep(drainPoll)
+		}
 	}
+	await(deadline)
+	s.Abandon()
+	await(time.Now().Add(reportTimeout))
 }
 
 var (

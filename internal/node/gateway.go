@@ -28,6 +28,9 @@ import (
 
 const (
 	shutdownTimeout = 5 * time.Second // for requests that are under way
+	// switchTimeout takes the place of drainTimeout in a rollout. Groups that have switched to other formats don't hear this
+	// program, so its calls wait for the next.
+	switchTimeout = 2 * time.Second
 	// lease must be the same at all gateways, since the one that retires a group waits for the others' to end.
 	lease = 10 * time.Second
 )
@@ -102,14 +105,20 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
-	drain(sender)
+	sender.Drain()
 	if successorOf(ctx) != nil || errors.Is(context.Cause(ctx), errHandBack) {
+		wait := switchTimeout
+		if successorOf(ctx) == nil {
+			wait = handBackTimeout - 2*reportTimeout // or its owner would kill it
+		}
+		finishRequests(sender, config.Router, time.Now().Add(wait))
 		n.keepListening(ctx, program.FileClients, listener)
 		listener.Close()
 		<-served
 		n.forward = func(ctx context.Context) { _ = g.Forward(ctx, listener.Addr()) } // it can only fail to close a socket
 		return nil
 	}
+	defer finishRequests(sender, config.Router, time.Now().Add(drainTimeout))
 	g.GiveNotice()
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancelGrace()

@@ -26,11 +26,12 @@ const (
 type job struct {
 	outside.Subject
 	Attempt
-	origin origin
-	group  grid.GroupID // that has last spoken of it
-	tenant *tenant
-	host   *host
-	charge int
+	origin  origin
+	address string       // of its service, once its origin is proven
+	group   grid.GroupID // that has last spoken of it
+	tenant  *tenant
+	host    *host
+	charge  int
 
 	state    state
 	deadline time.Duration // of its timeout, which begins anew at its first attempt. When reporting, of ReportPatience
@@ -128,6 +129,9 @@ func (s *Sender) grant(j *job, from grid.GroupID) {
 }
 
 func (s *Sender) takeResult(j *job, r Result) {
+	if j.state != sending { // it has been abandoned
+		return
+	}
 	s.enter(j, resting)
 	r.Sent = r.Sent || j.last.Sent
 	j.backoff = s.limits.LastRetry.Clamp(cmp.Or(2*j.backoff, s.limits.FirstRetry.Use()))
@@ -214,7 +218,7 @@ func (s *Sender) leaveWindow(j *job) {
 
 func (s *Sender) say(j *job, news outside.News, outcome []byte) {
 	report := outside.Report{News: news, Subject: j.Subject, Gateway: s.cfg.Router.Self().Index}
-	s.cfg.Router.Post(j.group, report.AppendHead(make([]byte, 0, 64), j.origin.service), outcome)
+	s.cfg.Router.Post(j.address, j.group, report.AppendHead(make([]byte, 0, 64), j.origin.service), outcome)
 	j.spokeAt = s.now
 }
 

@@ -32,7 +32,7 @@ type Router interface {
 	Self() grid.NodeID
 	OnInstructions(func(from grid.GroupID, instructions []byte))
 	OnRegained(func(grid.GroupID))
-	Post(to grid.GroupID, head, rest []byte)
+	Post(address string, last grid.GroupID, head, rest []byte)
 	FindRows(addresses []string, fromRegistry bool, done func(map[string]*control.Row))
 	Ask(of grid.GroupID, q *control.Question, timeout time.Duration, done func(*control.Report, error))
 }
@@ -191,6 +191,24 @@ func (s *Sender) Drain() {
 		s.draining = true
 		for _, j := range s.ordered {
 			if j.state < sending {
+				s.decline(j)
+			}
+		}
+	})
+}
+
+// Abandon follows Drain when the gateway can wait no longer for the requests that are being sent. One that is AtMostOnce is reported
+// as unknown, and any other is left for its group to offer again.
+func (s *Sender) Abandon() {
+	s.do(func() {
+		for _, j := range s.ordered {
+			if j.state != sending {
+				continue
+			}
+			s.enter(j, resting)
+			if j.last.Sent = true; j.AtMostOnce && !j.revoked {
+				s.fail(j, "its gateway has stopped before the server answered")
+			} else {
 				s.decline(j)
 			}
 		}

@@ -45,7 +45,7 @@ func (r *rig) Self() grid.NodeID                           { return grid.NodeID{
 func (r *rig) OnInstructions(f func(grid.GroupID, []byte)) { r.instruct = f }
 func (r *rig) OnRegained(f func(grid.GroupID))             { r.regained = f }
 
-func (r *rig) Post(_ grid.GroupID, head, rest []byte) {
+func (r *rig) Post(_ string, _ grid.GroupID, head, rest []byte) {
 	var report outside.Report
 	if _, _, _, fields := grid.Header(slices.Concat(head, rest)); report.Decode(fields) != nil {
 		panic("a malformed report")

@@ -91,6 +91,7 @@ func (s *Sender) tendTenant(t *tenant) (idle bool) {
 // vet queues a new job at once if recent rules let it through. Otherwise it waits for the registry: an operator may just have allowed its host.
 func (s *Sender) vet(j *job) {
 	t := j.tenant
+	j.address = j.origin.address
 	if s.enter(j, vetting); t.rules != nil && !s.limits.RulesAge.Exceeded(s.now-t.checkedAt) && t.rules.judge(&j.Attempt) == (ruling{}) {
 		s.queue(j)
 		return
@@ -128,8 +129,13 @@ func (s *Sender) takeRules(t *tenant, report *control.Report, askedAt time.Durat
 		t.rules = newRules(policy, s.cfg.Sealer)
 	}
 	jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.state != vetting })
-	if t.rules == nil || t.checkedAt < askedAt { // the next tick asks again
+	if t.checkedAt < askedAt { // the next tick asks again
 		t.unvetted = append(jobs, t.unvetted...)
+		return
+	} else if t.rules == nil { // another gateway may have them, and otherwise the requests wait in their groups
+		for _, j := range jobs {
+			s.decline(j)
+		}
 		return
 	}
 	for _, j := range jobs {

@@ -22,13 +22,37 @@ func (r *Router) takeInstructions(g *group, content []byte) {
 	}
 }
 
-// Post sends a message, which is in two parts, to a group's leader. It may be lost.
-func (r *Router) Post(to grid.GroupID, head, rest []byte) {
+// A post is a message for a service, in two parts.
+type post struct{ head, rest []byte }
+
+// Post sends a message, which is in two parts, to the service at an address. It may be lost. It goes to the group that last spoke for
+// the service, which passes it on after a move. If that group is down or retired, it goes by the route that a call would take, unless
+// the address is empty.
+func (r *Router) Post(address string, last grid.GroupID, head, rest []byte) {
 	r.do(func() {
-		if g := r.links.group(to); g.usable() && !g.barred {
+		g := r.links.group(last)
+		if reachable := g.usable() && !g.barred; reachable && (address == "" || !r.links.broken(g)) {
 			r.tracker.post(g, head, rest)
+		} else if address != "" {
+			s := r.resolver.service([]byte(address))
+			if s.posts = append(s.posts, post{head, rest}); !s.reachable() || r.links.broken(s.group) {
+				r.resolver.lookUpAgain(s)
+			}
+			if !s.lookingUp {
+				r.tracker.sendPosts(s)
+			}
 		}
 	})
+}
+
+// sendPosts sends those that have waited for a lookup, or drops them if it has found no way.
+func (t *tracker) sendPosts(s *service) {
+	for _, p := range s.posts {
+		if s.reachable() {
+			t.post(s.group, p.head, p.rest)
+		}
+	}
+	s.posts = nil
 }
 
 // FindRows gives done the rows of those addresses that it can find. They may be a little old, unless it is told to ask the registry first.

@@ -98,7 +98,7 @@ func (r *resolver) startLookups() {
 		var addresses []string
 		first := r.nextInTurn()
 		for ; len(l.queue) > 0 && !r.limits.LookupAddresses.Reached(len(addresses)); l.queue = l.queue[1:] {
-			if s := l.queue[0]; s.id == 0 && s.calls.first == nil {
+			if s := l.queue[0]; s.id == 0 && s.calls.first == nil && s.posts == nil {
 				r.notFound(s, false) // nobody waits for it, or is charged for it, any longer
 			} else {
 				addresses = append(addresses, s.address)

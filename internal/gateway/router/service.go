@@ -44,6 +44,7 @@ type service struct {
 	onwardUntil    time.Duration // the latest of its calls'
 	floodsUntil    time.Duration // see noteOnwardWait
 
+	posts     []post // that wait for the lookup
 	lookingUp bool
 	lookedUp  time.Duration
 	rumours   int // how often a lookup has brought a newer route that was not believed
@@ -179,10 +180,12 @@ func (t *tracker) resolved(s *service, route grid.Route, first bool) {
 	}
 	t.learnRoute(s, route)
 	t.judgeStrangers(s, true)
+	t.sendPosts(s)
 }
 
 func (t *tracker) unresolved(s *service, certain bool) {
 	t.judgeStrangers(s, false)
+	t.sendPosts(s)
 	if certain && s.id == 0 {
 		// A call that came after the question may have come after the service's creation too.
 		for s.calls.first != nil && s.calls.first.sentAt <= s.lookedUp {
