@@ -13,7 +13,7 @@ func compileTypeScript(t *testing.T) string {
 	if _, err := exec.LookPath("tsc"); err != nil {
 		t.Skip("tsc is not on PATH")
 	}
-	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs", "testdata/sockets.mjs", "testdata/renewal.mjs"} {
+	for _, input := range []string{"typescript/meridian.ts", "testdata/model.mjs", "testdata/callers.mjs", "testdata/sockets.mjs", "testdata/renewal.mjs", "testdata/streams.mjs"} {
 		_, err := os.Stat(input) // or go test would not see that a cached result is stale
 		must(t, err)
 	}
@@ -74,6 +74,15 @@ func TestATypeScriptCallRenewsATokenThatHasExpiredInAnOutage(t *testing.T) {
 // L4009.
 func TestATypeScriptCallIsNotResentUnderAnotherIdentity(t *testing.T) {
 	runModel(t, compileTypeScript(t), "otherOwner", "node")
+}
+
+// S4105, P5021.
+func TestATypeScriptSubscriptionOutlastsItsStreamsAndASilentGateway(t *testing.T) {
+	node := exec.CommandContext(t.Context(), "node", "streams.mjs")
+	node.Dir = compileTypeScript(t)
+	if output, err := node.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
 }
 
 // L2020, L2024.

@@ -194,6 +194,26 @@ func TestExpiryEndsOpenPipelines(t *testing.T) {
 	io.Copy(io.Discard, conn)
 }
 
+// H5020.
+func TestExpiryEndsPlainCallsAndQueries(t *testing.T) {
+	t.Parallel()
+	for path, wanted := range map[string]int{callPath: http.StatusGatewayTimeout, queryPath: http.StatusServiceUnavailable} {
+		g := newTestGrid(t)
+		gateway := g.open(0, Config{})
+		go func() {
+			for gateway.room.Load() == 0 && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
+		}()
+		began := time.Now()
+		response, body := gateway.do(http.MethodPost, path+"s/hang", g.token(token.Claims{Role: token.Call}), "", "Meridian-Timeout", "40000")
+		if took := time.Since(began); response.StatusCode != wanted || took < tokenGrace || took >= 40*time.Second {
+			t.Errorf("%s has ended after %v with %s", path, took, body)
+		}
+	}
+}
+
 func TestLimitsHoldForOneTokenAlone(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, other := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})

@@ -222,7 +222,7 @@ func TestRulesAreNewEnoughAndOutlastTheRegistry(t *testing.T) {
 	known, unknown := r.offer("acme", "fine:80", 1), r.offer("zeta", "fine:80", 1)
 	r.pass(time.Minute)
 	r.expect(t, known, outside.Answered, "")
-	r.expect(t, unknown, outside.Unsent, "for the registry's rules")
+	r.expect(t, unknown, outside.Declined, "") // P4302: another gateway may have its rules
 
 	r.silent, r.hosts, r.version = false, nil, 3
 	r.pass(2 * time.Second)
@@ -274,5 +274,30 @@ func TestASecretOpensOnlyAsItWasSealedAndNeedsTLS(t *testing.T) {
 	ofOthers := sealer.Open("zeta", sealed) + Sealer("other").Open("acme", sealed)
 	if sealed.Hosts = []string{"other:443"}; ofOthers+sealer.Open("acme", sealed) != "" {
 		t.Error("it opens for another tenant, key or host")
+	}
+}
+
+// P4301.
+func TestASenderThatStopsReportsTheRequestsThatItCannotWaitFor(t *testing.T) {
+	r := newRig("hangs:80")
+	ordinary, once := r.offer("acme", "hangs:80", 1), r.offerAs(0, "acme", "acme", outside.Request{URL: "http://hangs", AtMostOnce: true})
+	r.pass(10 * time.Millisecond)
+	for _, j := range r.sender.ordered {
+		r.instruct(0, (&outside.Instruction{Verb: outside.Grant, Subject: j.Subject}).Append(nil))
+	}
+	r.sender.Drain()
+	r.pass(10 * time.Millisecond)
+	if stats := r.sender.Stats(); stats.Attempts != 2 || stats.Open != 2 {
+		t.Fatalf("while it drains it has %+v", stats)
+	}
+	r.sender.Abandon()
+	r.pass(time.Millisecond)
+	r.expect(t, once, outside.Unknown, "has stopped")
+	r.expect(t, ordinary, 0, "") // it may have been sent, so only silence can give it back
+	if open := r.sender.Stats().Open; open != 0 {
+		t.Errorf("it still has %d", open)
+	}
+	if r.pass(time.Hour); r.sender.flights != 0 || r.sender.bytes != 0 {
+		t.Errorf("after the late results it counts %d flights and %d bytes", r.sender.flights, r.sender.bytes)
 	}
 }
