@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
 	"meridian/internal/testing/rustbuild"
@@ -245,6 +246,22 @@ func TestARequestOutlivesItsGatewayUnlessItIsAtMostOnce(t *testing.T) {
 	u.waitUntil("the gateway is back", u.healthy)
 	site.release()
 	u.expectOutcomes(site, "own", "killed", "lost 0  the gateway")
+}
+
+// P4301.
+func TestARestartOfAGatewayWaitsForItsRequests(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	site, u := newWebsite(t, httptest.NewServer), newFetchersUser(t, "--groups 1 --replicas 1")
+	u.run("deploy ./fetcher --address own")
+	u.run("egress allow %s", site.host)
+	u.startHeld(site, "own", "slow")
+	defer time.AfterFunc(5*time.Second, site.release).Stop()
+	u.fault("restart", "gateway")
+	u.waitUntil("the gateway is back", u.healthy)
+	if u.expectOutcomes(site, "own", "slow", "replied 200"); site.seen(u, "slow") != 1 {
+		t.Error("the ordinary request has been sent again")
+	}
 }
 
 func TestARestoredGridSendsNothingUntilItsOperatorSaysSo(t *testing.T) {
