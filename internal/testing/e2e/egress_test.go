@@ -256,9 +256,8 @@ func TestARestartOfAGatewayWaitsForItsRequests(t *testing.T) {
 	u.run("deploy ./fetcher --address own")
 	u.run("egress allow %s", site.host)
 	u.startHeld(site, "own", "slow")
-	defer time.AfterFunc(5*time.Second, site.release).Stop()
-	u.fault("restart", "gateway")
-	u.waitUntil("the gateway is back", u.healthy)
+	defer time.AfterFunc(11*time.Second, site.release).Stop() // which is after the gateway's notice
+	u.run("restart gateway/0")
 	if u.expectOutcomes(site, "own", "slow", "replied 200"); site.seen(u, "slow") != 1 {
 		t.Error("the ordinary request has been sent again")
 	}
