@@ -137,6 +137,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [pushes](pushes.md): events among a service's keys, ids that survive going back, and one question for each group.
 - [queries](queries.md): reads that one replica answers, and a read index that needs no leader.
 - [one-attempt-one-request](one-attempt-one-request.md): why the sender of requests keeps its own connections.
+- [one-way-to-a-group](one-way-to-a-group.md): queries, offers and reports go as calls do, and when a gateway lets go.
 - [requests-to-the-outside](requests-to-the-outside.md): a request as a call, who may send it, and where the rules and secrets are kept.
 - [classes](classes.md): millions of instances in a few services: their keys, their sessions, their turns and their migrations.
 - [migrations](migrations.md): why a service's owner, and not the registry, decides an upgrade that runs a handler first.

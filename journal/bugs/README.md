@@ -218,6 +218,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P2046](P2046-two-variables-for-s3-were-not-listed.md): a variable that the manual didn't list chose the S3 server.
 - [P2080](P2080-a-silent-status-hid-the-zones.md): `replace` went on without zones if no replica had answered in time.
 - [L5040](L5040-a-timer-believed-an-old-answer.md): a timer was told "unknown address" of a service whose deploy had returned.
+- [S4109](S4109-a-cut-link-stopped-requests.md): a cut between a leader and its gateway stopped its requests to the outside until some client called.
+- [P4300](P4300-retiring-a-group-lost-open-requests.md): `drain` and `retire` lost or repeated the open requests of services that had left.
 
 ## A move, an election or a restore forgot what had been counted
 
@@ -483,6 +485,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [H4204](H4204-a-service-read-a-secret-by-gzip.md): a service read a secret by asking for gzip.
 - [H4205](H4205-a-secret-was-logged.md): a secret that a server quoted was written to the gateway's log.
 - [H4206](H4206-a-request-was-resent-after-a-denial.md): a request was sent again, with its secret, after its host was denied.
+- [H5020](H5020-a-long-poll-outlived-its-token.md): a long poll over plain HTTP outlived its token.
 
 ## An error or a report said more than was known
 
@@ -643,6 +646,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1122](S1122-slow-transfers-were-aborted.md): the TypeScript client aborted transfers that were advancing.
 - [S1424](S1424-many-uploads-were-aborted.md): the TypeScript client aborted many uploads that shared a slow link.
 - [P4303](P4303-a-backlog-lost-every-request.md): under a steady backlog, every request to a healthy server was sent and then `Lost`.
+- [S5023](S5023-a-large-event-never-came-on-a-slow-link.md): Go listeners on a slow link never got a large event.
+- [P4301](P4301-a-restart-lost-open-requests.md): a planned restart of the gateways lost or repeated requests that took over 2 s.
 
 ## A wait had no end, or a retry chose the same target
 
@@ -683,6 +688,10 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1662](S1662-the-autopilot-staged-on-low-disks.md): the autopilot spent its bytes on copies that low disks refused.
 - [S1842](S1842-one-silent-gateway-stopped-every-rollout.md): one silent gateway stopped every rollout.
 - [S1849](S1849-a-committed-move-to-a-dead-group-blocks-a-rollout.md): a committed move to a dead group blocks `rollout --majority` (open).
+- [S4108](S4108-a-cut-link-stopped-queries-after-a-backup.md): after a backup, a cut between a gateway and a leader stopped the group's queries and events.
+- [S4110](S4110-listeners-stayed-on-a-cut-off-gateway.md): listeners stayed on a gateway that was cut off, and heard nothing.
+- [P5021](P5021-a-paused-gateway-ended-subscriptions.md): one paused gateway ended subscriptions, though another was well.
+- [P4302](P4302-a-gateway-without-rules-rejected-requests.md): while the registry was down, a gateway that had not yet sent for a tenant rejected its requests.
 
 ## Load was misjudged, or outran a machine
 
@@ -819,6 +828,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L4016](L4016-an-escaped-slash-was-sent-as-a-slash.md): an escaped slash was sent as a slash, if the path also had `|`, `é` or a space.
 - [L4019](L4019-a-secret-kept-its-byte-order-mark.md): a secret's byte order mark was kept, and sent to the server.
 - [P4326](P4326-sdktest-ended-requests-differently.md): `sdktest` and a grid ended the same request differently.
+- [S4105](S4105-a-stream-that-ended-crashed-node.md): a subscription whose stream ended crashed its Node program.
+- [P4328](P4328-a-charset-stopped-go-listeners.md): the Go client could not listen through a proxy that adds a charset.
 
 ## A test or its tools rested on timing
 
