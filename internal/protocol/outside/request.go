@@ -138,6 +138,9 @@ func NewResponseHead(code int) ResponseHead {
 	return binary.LittleEndian.AppendUint32(make([]byte, 0, 256), uint32(code))
 }
 
+// Code returns the status code.
+func (h ResponseHead) Code() int { return int(binary.LittleEndian.Uint32(h)) }
+
 // With adds a header, whose name is in small letters.
 func (h ResponseHead) With(name, value string) ResponseHead {
 	return appendText(appendText(h, name), value)

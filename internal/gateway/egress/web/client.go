@@ -126,6 +126,9 @@ func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Sec
 	go func() { written <- request.Write(c) }()
 	var reusable bool
 	result.Head, result.Body, reusable, err = c.readResponse(request, secrets)
+	if err == nil && result.Head.Code() < http.StatusMultipleChoices { // a server that accepts a request at once may still read its body
+		written <- <-written
+	}
 	if disarm() && reusable && !a.AtMostOnce && endsWell(written) {
 		p.put(to, c)
 	} else {

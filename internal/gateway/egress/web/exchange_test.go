@@ -102,6 +102,23 @@ func TestALargeBodyOnANewConnectionGivesItsHeadAStart(t *testing.T) {
 	}
 }
 
+// L5300.
+func TestAServerThatAcceptsARequestAtOnceGetsAllOfItsBody(t *testing.T) {
+	for _, atMostOnce := range []bool{false, true} {
+		received := make(chan int64, 1)
+		client, base := serveRaw(t, true, func(conn net.Conn, in *bufio.Reader) {
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok")
+			n, _ := io.CopyN(io.Discard, in, 1<<20)
+			received <- n
+		})
+		a := attempt(t, base)
+		a.Body, a.AtMostOnce = make([]byte, 1<<20), atMostOnce
+		if r, n := client.exchange(a), <-received; string(r.Body) != "ok" || n != int64(len(a.Body)) {
+			t.Errorf("the server has read %d bytes, and the result is %q, with the failure %q", n, r.Body, r.Failure)
+		}
+	}
+}
+
 // H4205.
 func TestWhatAServerSendsUnaskedGoesNowhere(t *testing.T) {
 	var logged bytes.Buffer
