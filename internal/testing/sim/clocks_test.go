@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -492,5 +493,36 @@ func TestAWithdrawnCallExpiresAtOnceAfterALongOutage(t *testing.T) {
 		resend(0, code.Timeout) // for BadStamp, on a network that may repeat an attempt
 		resend(grid.Withdrawn, code.Expired)
 		resend(0, code.Expired)
+	})
+}
+
+// H5302. The gateway judges tokens by that time.
+func TestANewGatewayIsNotToldTheTimeAtWhichAnOutageBegan(t *testing.T) {
+	scenario(t, calm(3, 3), func(s *simulation) {
+		s.deployOn(0)
+		for _, g := range s.gateways {
+			g.life.End()
+		}
+		var restarts []func()
+		for _, g := range append(slices.Clone(s.groups), s.registry) {
+			restarts = append(restarts, s.cutPower(g.members))
+		}
+		s.Leap(time.Hour)
+		for _, restart := range restarts {
+			restart()
+		}
+		s.pass(believed)
+		s.restartGateway(s.gateways[0], false)
+		r, told := s.gateways[0].router, false
+		for range 2000 {
+			select {
+			case <-r.AgreedTimeKnown():
+				told = true
+				s.expect(r.AgreedNow().Sub(r.Now()).Abs() < time.Minute, "the agreed time is %v from the gateway's", r.AgreedNow().Sub(r.Now()))
+			default:
+			}
+			s.pass(time.Millisecond)
+		}
+		s.expect(told, "the gateway has not been told the time")
 	})
 }
