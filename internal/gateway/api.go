@@ -82,12 +82,12 @@ func (g *Gateway) api() (string, http.Handler) {
 		defer out.keep(0)
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
-		ctx := r.Context()
-		if !in.isCall { // a call or a query that has been let in is seen through, as over plain HTTP
-			var stop func()
-			ctx, stop = b.bind(ctx)
-			defer stop()
+		bind := b.bind
+		if in.isCall { // as over plain HTTP
+			bind = func(ctx context.Context) (context.Context, func()) { return b.bindAfter(ctx, g.tokenGrace) }
 		}
+		ctx, stop := bind(r.Context())
+		defer stop()
 		ctx = admin.WithAsOf(admin.WithKey(ctx, r.Header.Get(apiv1.KeyHeader)), r.Header.Get(apiv1.AsOfHeader))
 		r = r.WithContext(context.WithValue(admin.WithHold(admin.WithCaller(ctx, b.Claims), in.hold), apiRequestKey{}, in))
 		r.Body = in

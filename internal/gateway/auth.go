@@ -342,14 +342,14 @@ func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 	}
 }
 
-// tokenGrace is for how long a plain call or query outlives its token, counted from its own start. Users' tokens expire often, and
+// tokenGrace is for how long a call or query outside a pipeline outlives its token, counted from its own start. Users' tokens expire often, and
 // without it each expiry would leave the outcomes of some quick calls unknown.
 const tokenGrace = 2 * time.Second
 
-// bindIfSlow is bind for a request that has tokenGrace.
-func (b *bearer) bindIfSlow(parent context.Context) (context.Context, func()) {
+// bindAfter is bind for a request that has such a grace.
+func (b *bearer) bindAfter(parent context.Context, grace time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancel(parent)
-	slow := time.AfterFunc(tokenGrace, func() {
+	slow := time.AfterFunc(grace, func() {
 		bound, stop := b.bind(ctx)
 		defer stop()
 		<-bound.Done()

@@ -245,7 +245,7 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 	if d != nil {
 		return d.ending()
 	}
-	ctx, stop := b.bindIfSlow(r.Context())
+	ctx, stop := b.bindAfter(r.Context(), g.tokenGrace)
 	defer stop()
 	return g.call(ctx, b, &c, room)
 }

@@ -91,22 +91,23 @@ const (
 
 // A Gateway serves until Shutdown.
 type Gateway struct {
-	cfg       Config
-	began     time.Time
-	server    *http.Server
-	admin     *admin.Server
-	bearers   *bearers
-	revoked   sharedList
-	tenants   tenants
-	sessions  sessionPool
-	acks      owedAcks
-	metrics   *metrics
-	room      atomic.Int64 // taken by all calls and requests in flight
-	unsent    atomic.Int64 // bytes that wait for all clients to read them
-	strangers strangers
-	forwarder forwarder
-	listeners *listeners
-	writers   *writers
+	cfg        Config
+	began      time.Time
+	tokenGrace time.Duration
+	server     *http.Server
+	admin      *admin.Server
+	bearers    *bearers
+	revoked    sharedList
+	tenants    tenants
+	sessions   sessionPool
+	acks       owedAcks
+	metrics    *metrics
+	room       atomic.Int64 // taken by all calls and requests in flight
+	unsent     atomic.Int64 // bytes that wait for all clients to read them
+	strangers  strangers
+	forwarder  forwarder
+	listeners  *listeners
+	writers    *writers
 
 	readyChecks atomic.Int64
 	lastReady   atomic.Pointer[time.Time]
@@ -127,7 +128,7 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg, began: time.Now(), strangers: newStrangers(), listeners: newListeners(), writers: newWriters(runtime.GOMAXPROCS(0))}
+	g := &Gateway{cfg: cfg, began: time.Now(), tokenGrace: tokenGrace, strangers: newStrangers(), listeners: newListeners(), writers: newWriters(runtime.GOMAXPROCS(0))}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Sizes: cfg.Sizes, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Machine: cfg.Machine, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,

@@ -110,7 +110,7 @@ func (g *Gateway) queryFromRequest(w http.ResponseWriter, r *http.Request, b *be
 	if inURL != nil {
 		c.Body = inURL
 	}
-	ctx, stop := b.bindIfSlow(r.Context())
+	ctx, stop := b.bindAfter(r.Context(), g.tokenGrace)
 	defer stop()
 	return g.query(ctx, b, &c, room)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/identity/token"
 )
@@ -52,6 +53,7 @@ func TestAGatewayThatHasNotHeardTheTimeServesOnlyOperators(t *testing.T) {
 func TestAnAPICallOutlastsItsToken(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	gateway.tokenGrace = time.Hour // however slow this machine is
 	g.change(func() { g.mute = true })
 	ended := make(chan string)
 	go func() {
@@ -61,4 +63,23 @@ func TestAnAPICallOutlastsItsToken(t *testing.T) {
 	gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
 	g.change(func() { g.mute = false })
 	want(t, <-ended, "1")
+}
+
+// H5301.
+func TestASlowAPICallEndsWithItsToken(t *testing.T) {
+	t.Parallel()
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	b := gateway.bearer(secret)
+	go func() {
+		for b.calls.Load() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
+	}()
+	began := time.Now()
+	response, body := gateway.do(http.MethodPost, apiv1connect.GridCallProcedure, secret, `{"address":"s","method":"hang"}`, "Content-Type", "application/json", "Meridian-Timeout", "40000")
+	if took := time.Since(began); response.StatusCode != http.StatusGatewayTimeout || took < tokenGrace || took >= 30*time.Second {
+		t.Errorf("it has ended after %v with %s", took, body)
+	}
 }

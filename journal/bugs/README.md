@@ -284,6 +284,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1893](P1893-an-old-call-expires-behind-a-younger-one.md): a call that waited for a quota expired behind a younger one.
 - [P1802](P1802-a-schedule-held-back-timeouts.md): a schedule that was catching up held back its service's timeouts.
 - [P1529](P1529-calls-expire-while-held-for-a-rate.md): calls expired while they were held for their token's rate.
+- [L5300](L5300-a-body-was-not-sent-after-an-early-answer.md): a large body was never sent to a server that answered first.
 
 ## The calls in a dead group were guessed at
 
@@ -486,6 +487,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [H4205](H4205-a-secret-was-logged.md): a secret that a server quoted was written to the gateway's log.
 - [H4206](H4206-a-request-was-resent-after-a-denial.md): a request was sent again, with its secret, after its host was denied.
 - [H5020](H5020-a-long-poll-outlived-its-token.md): a long poll over plain HTTP outlived its token.
+- [H5301](H5301-an-api-call-outlived-its-token.md): a revoked token got its deferred replies through the API.
+- [H5302](H5302-a-gateway-was-told-the-time-of-an-outage.md): tokens that had expired during an outage got in after it.
 
 ## An error or a report said more than was known
 
