@@ -54,7 +54,7 @@ The grid lives in a new folder under --dir, or else with the temporary files.
 	addRunFlags(cmd, &o.Mode, &o.Gateways)
 	f := cmd.Flags()
 	f.StringVar(&reportFile, "report", "", "write the report to this file, as JSON")
-	f.StringVar(&o.Cache, "cache", "", "a folder that keeps compiled modules from one run to the next")
+	f.StringVar(&o.Cache, "cache", "", "a folder that keeps compiled modules for all nodes, from one run to the next (default: each node compiles for itself)")
 	f.BoolVar(&o.Keep, "keep", false, "keep the nodes' logs, as is done anyway if the run fails")
 	f.StringVar(&o.Profiling.Dir, "profile", "", "write CPU and heap profiles of the nodes and the generator to this folder")
 	addNodeFlags(cmd, &o.Binary)

@@ -123,7 +123,7 @@ func (d *demo) run(cmd *cobra.Command) error {
 		}
 	}()
 	report, err := bench.Run(ctx, plan, bench.Options{
-		SpareCPU: true,
+		SpareCPU: true, ShareCache: true,
 		Say: func(format string, args ...any) {
 			if !d.telling.Load() {
 				d.say("  "+format, args...)

@@ -24,7 +24,7 @@ func Provision(dir string, p Placement, port int) error {
 		Hosts: slices.Concat(p.Registry, p.Groups), Gateways: p.Gateways, NoFolders: true,
 		Settings: provision.Settings{
 			PublicPort: port, Port: port + len(p.Gateways), DistinctPorts: true, ListenHost: everywhere, AdminHost: everywhere,
-			Data: dataFolder, Cache: cacheFolder, FaultSwitch: true,
+			Data: dataFolder, Cache: OwnCaches, FaultSwitch: true,
 		},
 	})
 	return err

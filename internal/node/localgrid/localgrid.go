@@ -28,13 +28,16 @@ import (
 // DefaultDir is where a grid lives unless it is told otherwise.
 const DefaultDir = ".meridian"
 
+// OwnCaches as Options.Cache has each node compile for itself, as it would on a machine of its own.
+const OwnCaches = "cache" // in the node's folder
+
 // Options describe a grid. One that Dir already holds keeps its shape: the counts must then be zero or
 // match it.
 type Options struct {
 	Dir    string // default DefaultDir; the caller removes it
 	Binary string // the meridian program; default: this one
 	Logs   string // a folder for the nodes' output; default: each node's own
-	Cache  string // the absolute path of a folder for compiled modules; default: one in Dir
+	Cache  string // the absolute path of a folder for compiled modules, or OwnCaches; default: one in Dir
 
 	// Host, if set, is this machine's name in the grid that Provision has put in Dir.
 	Host string

@@ -37,13 +37,14 @@ type Options struct {
 	Mode
 	// SpareCPU gains a load that fits a busy machine; by how much was not measured. It is off because runs could then not be
 	// compared. Turn it on to show and not to measure, as the demo does. See journal/measuring-waits.md.
-	SpareCPU  bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring
-	Gateways  int    // 0 chooses by the load
-	Dir       string // where the grids' folder is made; default: with temporary files
-	Cache     string // a folder that keeps compiled modules from one run to the next
-	Keep      bool   // keep the grids' logs, which a failed run does anyway
-	Profiling Profiling
-	Binary    string // the meridian program that the nodes run; default: this one
+	SpareCPU   bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring
+	Gateways   int    // 0 chooses by the load
+	Dir        string // where the grids' folder is made; default: with temporary files
+	Cache      string // a folder that keeps compiled modules for all nodes, from one run to the next; default: each compiles for itself
+	ShareCache bool   // without such a folder too. It hides what compiling costs, so it is for showing
+	Keep       bool   // keep the grids' logs, which a failed run does anyway
+	Profiling  Profiling
+	Binary     string // the meridian program that the nodes run; default: this one
 
 	Say  func(format string, args ...any)
 	Tick func(*localgrid.Grid, Tick)
@@ -108,6 +109,9 @@ func Run(ctx context.Context, plan *workload.Plan, o Options) (r *Report, err er
 	}
 	return o.runTrials(ctx, plan, module, alone(), func(ctx context.Context, trial string, size localgrid.Options) (*localgrid.Grid, error) {
 		size.Dir, size.Cache = filepath.Join(dir, trial), o.Cache
+		if o.Cache == "" && !o.ShareCache {
+			size.Cache = localgrid.OwnCaches
+		}
 		return localgrid.Start(ctx, size)
 	})
 }
