@@ -25,14 +25,18 @@ type form struct {
 
 // The opcodes that verify names.
 const (
-	codeJump, codeShortJump     = 0xe9, 0xeb
-	codeJumpIf, codeShortJumpIf = 0x0f80, 0x70 // plus a condition
-	codeCall, codeReturn        = 0xe8, 0xc3
-	codeIndirect                = 0xff
-	codeWithByte, codeWithWord  = 0x83, 0x81
-	codeMove, codeAddress       = 0x8b, 0x8d
-	codeNumber                  = 0xb8 // plus a register
-	codePadding                 = 0xcc
+	codeJump, codeShortJump        = 0xe9, 0xeb
+	codeJumpIf, codeShortJumpIf    = 0x0f80, 0x70 // plus a condition
+	codeCall, codeReturn           = 0xe8, 0xc3
+	codeIndirect                   = 0xff
+	codeWithByte, codeWithWord     = 0x83, 0x81
+	codeMove, codeAddress          = 0x8b, 0x8d
+	codeNumber                     = 0xb8 // plus a register
+	codeNumberTo                   = 0xc7
+	codeTest, codeCompare, codeXor = 0x85, 0x3b, 0x33
+	codeDivide, codeExtendSign     = 0xf7, 0x99
+	codeToSSE                      = 0x66<<24 | 0x0f6e
+	codePadding                    = 0xcc
 )
 
 func formOf(opcode uint32) form {

@@ -1,6 +1,7 @@
 package x64
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -16,9 +17,10 @@ import (
 //     before has cut to 32 bits.
 //   - A jump leads to an instruction of the function, and never into a sequence that must run whole. A call leads to the start of
 //     a function or a routine. Those through a table follow a test of their index.
+//   - A division follows the tests that keep it from faulting, which would end the process.
 //
-// It says nothing of results, marks or fuel, nor of reads of what another guest has left in a register or a frame. Nor does it rule
-// out a fault that ends the process, such as an untested division. The tests of package rewrite compare all those with an interpreter.
+// It says nothing of results, marks or fuel, nor of reads of what another guest has left in a register or a frame.
+// The tests of package rewrite compare all those with an interpreter.
 func (m *module) verify() {
 	v := verifier{module: m}
 	for i, frame := range m.layout.Frames {
@@ -42,6 +44,7 @@ type verifier struct {
 	last         [3]instruction // the latest first
 	landings     []bool         // by offset from its start
 	targets      []int32
+	starts       []int32 // of its instructions so far
 }
 
 func (v *verifier) startsFunction(at int32) bool {
@@ -52,7 +55,7 @@ func (v *verifier) startsFunction(at int32) bool {
 // next decodes an instruction, to which no jump may lead unless the caller says so.
 func (v *verifier) next() *instruction {
 	v.last[2], v.last[1], v.last[0] = v.last[1], v.last[0], decode(v.code, v.at)
-	v.at = v.last[0].end
+	v.at, v.starts = v.last[0].end, append(v.starts, v.at)
 	return &v.last[0]
 }
 
@@ -66,7 +69,7 @@ func (v *verifier) join(instructions int) {
 func (v *verifier) function(start, end, frame int32) {
 	must(frame >= 0 && frame < guardBytes/2, "a frame could reach over the stack's guard")
 	v.start, v.at, v.frame, v.code, v.last, v.targets = start, start, frame, v.out[:end], [3]instruction{}, v.targets[:0]
-	v.landings = append(v.landings[:0], make([]bool, end-start)...)
+	v.landings, v.starts = append(v.landings[:0], make([]bool, end-start)...), v.starts[:0]
 	must(frame == 0 || v.next().is(sub, rsp, frame), "a function doesn't open its frame")
 	for goesOn := true; goesOn || v.at < end; {
 		if in := v.next(); in.opcode != codePadding {
@@ -113,6 +116,9 @@ func (v *verifier) instruction(in *instruction) (goesOn bool) {
 		return false
 	case in.relative:
 		return v.throughTable(in)
+	case op == codeDivide:
+		v.division(in)
+		return true
 	}
 	must(in.opcode != codeIndirect, "a jump or a call goes through no table")
 	keeps := func(r reg) bool { return r != rsp && r != regMeters && r != regMemory }
@@ -191,4 +197,37 @@ func (v *verifier) throughTable(address *instruction) bool {
 	}
 	expect("\x48\x63\x0c\xca\x48\x03\xca\xff\xd1")
 	return true
+}
+
+// division checks the sequence that ends with a division, in which all but the movq have one size:
+//
+//	test rcx, rcx; je; movq xmm0, rdx; xor edx, edx; div rcx
+//	test rcx, rcx; je; movq xmm0, rdx; cmp rcx, -1; jne on; mov rdx, least; cmp rax, rdx; je; on: cdq; idiv rcx
+func (v *verifier) division(divide *instruction) {
+	const signedKind, why = 7, "a division is not tested"
+	length := 5
+	if divide.reg == signedKind {
+		length = 10
+	}
+	must(len(v.starts) >= length, why)
+	var s []instruction
+	for i, at := range v.starts[len(v.starts)-length:] {
+		s = append(s, decode(v.code, at))
+		must(i == 0 || at == s[i-1].end, why)
+		v.landings[at-v.start] = v.landings[at-v.start] && i == 0
+	}
+	// has reports whether an instruction is of the division's size, and has that register for its place.
+	has := func(in instruction, r reg) bool {
+		return in.wide == divide.wide && !in.place.memory && in.place.base == r
+	}
+	must(has(*divide, rcx) && s[0].opcode == codeTest && s[0].reg == rcx && has(s[0], rcx) && s[1].jumpsIf(equal) && s[2].opcode == codeToSSE && !s[2].place.memory, why)
+	if divide.reg != signedKind {
+		must(s[3].opcode == codeXor && s[3].reg == rdx && !s[3].place.memory && s[3].place.base == rdx, why)
+		return
+	}
+	least := divide.wide && s[5].number == math.MinInt64 || !divide.wide && int32(s[5].number) == math.MinInt32
+	must(s[3].withNumber(compare) && has(s[3], rcx) && s[3].number == -1 && s[4].jumpsIf(notEqual) && s[4].target() == s[8].at, why)
+	must(least && (s[5].opcode&^7 == codeNumber && s[5].reg == rdx || s[5].opcode == codeNumberTo && !s[5].place.memory && s[5].place.base == rdx), why)
+	must(s[6].opcode == codeCompare && s[6].reg == rax && has(s[6], rdx) && s[7].jumpsIf(equal) && s[8].opcode == codeExtendSign && s[8].wide == divide.wide, why)
+	v.targets = slices.Delete(v.targets, len(v.targets)-2, len(v.targets)-1) // the jne, which alone may land inside
 }

@@ -1,6 +1,7 @@
 package x64
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -85,6 +86,41 @@ func TestCodeThatCouldLeaveItsSandboxIsRefused(t *testing.T) {
 			a.call(routineFetch)
 		}
 	}
+	// division emits one, without the step that has this number. A step's size is wrong if the number is negative.
+	division := func(size opcode, signed bool, spoilt int) func(*assembler) {
+		return func(a *assembler) {
+			done, safe := a.newLabel(), a.newLabel()
+			least := map[opcode]int64{0: math.MinInt32, wide: math.MinInt64}
+			steps := []func(size opcode){
+				1: func(size opcode) { a.op(size|opTest, rcx, rcx.place()) },
+				2: func(opcode) { a.jumpIf(equal, done) },
+				3: func(opcode) { a.op(wide|opToSSE, xmm0, rdx.place()) },
+				4: func(opcode) { a.op(xor.opcode(), rdx, rdx.place()) },
+				5: func(size opcode) { a.op(size|0xf7, 6, rcx.place()) },
+			}
+			if signed {
+				steps = append(steps[:4],
+					func(size opcode) { a.withNumber(size, compare, rcx.place(), -1) },
+					func(opcode) { a.jumpIf(notEqual, safe) },
+					func(size opcode) { a.number(rdx, least[size]) },
+					func(size opcode) { a.op(size|compare.opcode(), rax, rdx.place()) },
+					func(opcode) { a.jumpIf(equal, done) },
+					func(size opcode) { a.bind(safe); a.bytes(map[opcode]byte{0: 0x40, wide: 0x48}[size], 0x99) },
+					func(size opcode) { a.op(size|0xf7, 7, rcx.place()) })
+			}
+			if spoilt == len(steps) { // it is whole, but entered halfway
+				a.jumpIf(equal, safe)
+			}
+			for i, step := range steps[1:] {
+				if i+1 == -spoilt {
+					step(size ^ wide)
+				} else if i+1 != spoilt {
+					step(size)
+				}
+			}
+			a.bind(done)
+		}
+	}
 	for name, c := range map[string]struct {
 		body func(*assembler)
 		want string
@@ -95,35 +131,48 @@ func TestCodeThatCouldLeaveItsSandboxIsRefused(t *testing.T) {
 		"a jump through a table":  {byTable(wide, aboveOrEqual, 1), ""},
 		"a call through a table":  {indirect(4, 0), ""},
 		"a function's last stamp": {stamp(meter.Base - 8), ""},
+		"a division":              {division(0, false, 0), ""},
+		"a signed division":       {division(0, true, 0), ""},
+		"a wide signed division":  {division(wide, true, 0), ""},
 
-		"an index of 64 bits":         {after(wide|opMove, regMemory.indexed(rax, 0)), "not confined"},
-		"another index":               {after(opMove, regMemory.indexed(rbx, 0)), "not confined"},
-		"a scaled index":              {after(opMove, regMemory.indexed(rax, 0).scaled(1)), "not confined"},
-		"an offset below the memory":  {after(opMove, regMemory.indexed(rax, -1)), "not confined"},
-		"one beyond what is reserved": {after(opMove, regMemory.indexed(rax, 2*meter.MaxMemory)), "not confined"},
-		"an index into the meters":    {after(opMove, regMeters.indexed(rax, 0)), "not confined"},
-		"another base":                {one(opMove, rax, rbx.at(0)), "not confined"},
-		"the return address":          {one(wide|opMoveTo, rax, rsp.at(testFrame-4)), "not confined"},
-		"16 bytes in the last slot":   {one(opMoveSSETo, xmm0, rsp.at(testFrame-8)), "not confined"},
-		"Go's stack pointer":          {one(wide|opMoveTo, rax, atGoSP), "not confined"},
-		"the memory's size":           {one(wide|opMoveTo, rax, atSize), "not confined"},
-		"a mark":                      {one(opMoveByteTo, rax, regMeters.at(0)), "not confined"},
-		"a stamp beyond the meters":   {stamp(meter.Base), "out of place"},
-		"moving the memory":           {one(wide|add.opcode(), regMemory, rax.place()), "reserved register"},
-		"moving the meters":           {one(opMoveTo, rax, regMeters.place()), "reserved register"},
-		"moving the stack":            {func(a *assembler) { a.withNumber(wide, add, rsp.place(), 8) }, "reserved register"},
-		"a return in the frame":       {(*assembler).ret, "close its frame"},
-		"closing the frame early":     {func(a *assembler) { a.link(link{kind: closeFrame}) }, "without its frame"},
-		"a system call":               {func(a *assembler) { a.bytes(0x0f, 0x05) }, "not known"},
-		"a jump through a register":   {func(a *assembler) { a.jumpTo(rax.place()) }, "no table"},
-		"a jump into an instruction":  {func(a *assembler) { a.bytes(0xeb, 1) }, "astray"},
-		"a jump to another's code":    {func(a *assembler) { a.jumpToRoutine(routineMark) }, "astray"},
-		"a call of no function":       {func(a *assembler) { a.bytes(0xe8, 0, 0, 0, 0) }, "astray"},
-		"half an index tested":        {byTable(0, aboveOrEqual, 1), "not tested"},
-		"a signed index":              {byTable(wide, greaterOrEqual, 1), "not tested"},
-		"a table that is too short":   {byTable(wide, aboveOrEqual, 2), "close its frame"},
-		"a call beyond the table":     {indirect(5, 0), "elsewhere"},
-		"a call of an empty entry":    {indirect(4, 2), "not tested"},
+		"a bare division":                {one(0xf7, 6, rcx.place()), "not tested"},
+		"no test of a divisor":           {division(wide, false, 1), "not tested"},
+		"no jump after that test":        {division(wide, true, 2), "not tested"},
+		"more than the divisor tested":   {division(0, false, -1), "not tested"},
+		"a dividend's upper half":        {division(wide, false, 4), "not tested"},
+		"more than half compared to -1":  {division(0, true, -4), "not tested"},
+		"the wrong least number":         {division(wide, true, -6), "not tested"},
+		"no jump for an overflow":        {division(wide, true, 8), "not tested"},
+		"half a sign":                    {division(wide, true, -9), "not tested"},
+		"a jump past a division's tests": {division(wide, true, 11), "astray"},
+		"an index of 64 bits":            {after(wide|opMove, regMemory.indexed(rax, 0)), "not confined"},
+		"another index":                  {after(opMove, regMemory.indexed(rbx, 0)), "not confined"},
+		"a scaled index":                 {after(opMove, regMemory.indexed(rax, 0).scaled(1)), "not confined"},
+		"an offset below the memory":     {after(opMove, regMemory.indexed(rax, -1)), "not confined"},
+		"one beyond what is reserved":    {after(opMove, regMemory.indexed(rax, 2*meter.MaxMemory)), "not confined"},
+		"an index into the meters":       {after(opMove, regMeters.indexed(rax, 0)), "not confined"},
+		"another base":                   {one(opMove, rax, rbx.at(0)), "not confined"},
+		"the return address":             {one(wide|opMoveTo, rax, rsp.at(testFrame-4)), "not confined"},
+		"16 bytes in the last slot":      {one(opMoveSSETo, xmm0, rsp.at(testFrame-8)), "not confined"},
+		"Go's stack pointer":             {one(wide|opMoveTo, rax, atGoSP), "not confined"},
+		"the memory's size":              {one(wide|opMoveTo, rax, atSize), "not confined"},
+		"a mark":                         {one(opMoveByteTo, rax, regMeters.at(0)), "not confined"},
+		"a stamp beyond the meters":      {stamp(meter.Base), "out of place"},
+		"moving the memory":              {one(wide|add.opcode(), regMemory, rax.place()), "reserved register"},
+		"moving the meters":              {one(opMoveTo, rax, regMeters.place()), "reserved register"},
+		"moving the stack":               {func(a *assembler) { a.withNumber(wide, add, rsp.place(), 8) }, "reserved register"},
+		"a return in the frame":          {(*assembler).ret, "close its frame"},
+		"closing the frame early":        {func(a *assembler) { a.link(link{kind: closeFrame}) }, "without its frame"},
+		"a system call":                  {func(a *assembler) { a.bytes(0x0f, 0x05) }, "not known"},
+		"a jump through a register":      {func(a *assembler) { a.jumpTo(rax.place()) }, "no table"},
+		"a jump into an instruction":     {func(a *assembler) { a.bytes(0xeb, 1) }, "astray"},
+		"a jump to another's code":       {func(a *assembler) { a.jumpToRoutine(routineMark) }, "astray"},
+		"a call of no function":          {func(a *assembler) { a.bytes(0xe8, 0, 0, 0, 0) }, "astray"},
+		"half an index tested":           {byTable(0, aboveOrEqual, 1), "not tested"},
+		"a signed index":                 {byTable(wide, greaterOrEqual, 1), "not tested"},
+		"a table that is too short":      {byTable(wide, aboveOrEqual, 2), "close its frame"},
+		"a call beyond the table":        {indirect(5, 0), "elsewhere"},
+		"a call of an empty entry":       {indirect(4, 2), "not tested"},
 		"a jump past the cut": {func(a *assembler) {
 			past := a.newLabel()
 			a.jumpIf(equal, past)
