@@ -46,10 +46,11 @@ var fixed = map[string]string{
 		instances.leftAt instances.nameAt host.drawPeriod host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
 	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
 		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
-	"topics': a layout, a price, or a weight":         `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes`,
-	"a real core's, of which the simulation has none": `host.yieldWork`,
-	"a lease's, which only real gateways have":        `router.renewals`,
-	"the autopilot's, which only scenarios run":       `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,
+	"topics': a layout, a price, or a weight":                      `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes`,
+	"the pace of modules, which are a few bytes in the simulation": `registry.timePerModuleByte registry.moduleBurst`,
+	"a real core's, of which the simulation has none":              `host.yieldWork`,
+	"a lease's, which only real gateways have":                     `router.renewals`,
+	"the autopilot's, which only scenarios run":                    `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,
 }
 
 func TestEveryBoundIsALimitOrIsListedAsFixed(t *testing.T) {

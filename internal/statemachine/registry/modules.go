@@ -186,7 +186,7 @@ func (r *Registry) dropModules(g *record.Group, unwanted func(hash []byte) bool)
 	for _, d := range g.GetModules() {
 		if !d.Dropping && unwanted(d.Hash) {
 			r.sendRows() // the group has to hear first why it no longer needs the module
-			d.Ready, d.Dropping = false, true
+			d.Ready, d.Queued, d.Dropping = false, false, true
 			r.tell(g.Id, &control.Message{Kind: &control.Message_DropModule{DropModule: &control.DropModule{Hash: d.Hash}}})
 		}
 	}
@@ -256,16 +256,6 @@ func (r *Registry) requireModule(hash []byte, groups []uint32) error {
 
 func findDelivery(g *record.Group, hash []byte) (int, bool) {
 	return slices.BinarySearchFunc(g.GetModules(), hash, func(d *record.Delivery, hash []byte) int { return bytes.Compare(d.Hash, hash) })
-}
-
-// sendModule sends a module to a group, once.
-func (r *Registry) sendModule(group uint32, hash []byte) {
-	g := r.group(group)
-	if i, sent := findDelivery(g, hash); !sent {
-		g.Modules = slices.Insert(g.Modules, i, &record.Delivery{Hash: hash})
-		code := r.records.GetLong(record.NamedKey(record.ModuleKeys, hash))
-		r.tell(group, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash, Code: code}}})
-	}
 }
 
 func (r *Registry) moduleReady(from uint32, hash []byte) {

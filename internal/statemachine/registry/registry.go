@@ -151,7 +151,7 @@ func (r *Registry) Advance(observations *control.Observations) grid.Time {
 	r.advancePending()
 	wake, timed := r.moves.Advance()
 	r.dropUnusedModules()
-	wake = min(wake, r.announceQuotas())
+	wake = min(wake, r.deliverModules(), r.announceQuotas())
 	if r.noteOwing() || len(r.pending) > 0 || timed {
 		return min(wake, r.env.Now.Add(r.limits.TickEvery.Use()))
 	}

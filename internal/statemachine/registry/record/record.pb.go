@@ -479,10 +479,11 @@ type Group struct {
 	DrainingAsOf     uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
 	ModuleBudget     int64                  `protobuf:"varint,55,opt,name=module_budget,json=moduleBudget,proto3" json:"module_budget,omitempty"`        // 0 for the default
 	ModuleBudgetAsOf uint64                 `protobuf:"varint,56,opt,name=module_budget_as_of,json=moduleBudgetAsOf,proto3" json:"module_budget_as_of,omitempty"`
-	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"`           // the clock when it last said that it had compiled a module
-	FailedHeirs      []uint32               `protobuf:"varint,59,rep,packed,name=failed_heirs,json=failedHeirs,proto3" json:"failed_heirs,omitempty"` // the groups to which a move of one of its deleted services has been aborted,
-	HeirsFailure     string                 `protobuf:"bytes,60,opt,name=heirs_failure,json=heirsFailure,proto3" json:"heirs_failure,omitempty"`      // and the last reason
-	Heirs            []uint32               `protobuf:"varint,660,rep,packed,name=heirs,proto3" json:"heirs,omitempty"`                               // once it is condemned: the groups that have been chosen for its services, sorted
+	CompiledAt       int64                  `protobuf:"varint,57,opt,name=compiled_at,json=compiledAt,proto3" json:"compiled_at,omitempty"`                       // the clock when it last said that it had compiled a module
+	ModulesBusyUntil int64                  `protobuf:"varint,5140,opt,name=modules_busy_until,json=modulesBusyUntil,proto3" json:"modules_busy_until,omitempty"` // see registry/deliveries.go
+	FailedHeirs      []uint32               `protobuf:"varint,59,rep,packed,name=failed_heirs,json=failedHeirs,proto3" json:"failed_heirs,omitempty"`             // the groups to which a move of one of its deleted services has been aborted,
+	HeirsFailure     string                 `protobuf:"bytes,60,opt,name=heirs_failure,json=heirsFailure,proto3" json:"heirs_failure,omitempty"`                  // and the last reason
+	Heirs            []uint32               `protobuf:"varint,660,rep,packed,name=heirs,proto3" json:"heirs,omitempty"`                                           // once it is condemned: the groups that have been chosen for its services, sorted
 	// Stamps of the autopilot's moves to or from it: the last order, and the last end.
 	PilotedAt     int64   `protobuf:"varint,661,opt,name=piloted_at,json=pilotedAt,proto3" json:"piloted_at,omitempty"`
 	PilotEndedAt  int64   `protobuf:"varint,662,opt,name=pilot_ended_at,json=pilotEndedAt,proto3" json:"pilot_ended_at,omitempty"`
@@ -655,6 +656,13 @@ func (x *Group) GetCompiledAt() int64 {
 	return 0
 }
 
+func (x *Group) GetModulesBusyUntil() int64 {
+	if x != nil {
+		return x.ModulesBusyUntil
+	}
+	return 0
+}
+
 func (x *Group) GetFailedHeirs() []uint32 {
 	if x != nil {
 		return x.FailedHeirs
@@ -704,12 +712,13 @@ func (x *Group) GetSlownessAt() int64 {
 	return 0
 }
 
-// A Delivery is a module that has been sent to a group.
+// A Delivery is a module that is sent to a group.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"` // it has been taken back, and the group has yet to say that it is gone
+	Queued        bool                   `protobuf:"varint,5140,opt,name=queued,proto3" json:"queued,omitempty"`  // it has yet to be sent: see registry/deliveries.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +770,13 @@ func (x *Delivery) GetReady() bool {
 func (x *Delivery) GetDropping() bool {
 	if x != nil {
 		return x.Dropping
+	}
+	return false
+}
+
+func (x *Delivery) GetQueued() bool {
+	if x != nil {
+		return x.Queued
 	}
 	return false
 }
@@ -2239,7 +2255,7 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xc5\x06\n" +
+	"\x06needed\x18\x03 \x01(\x03R\x06needed\"\xf4\x06\n" +
 	"\x05Group\x12\x17\n" +
 	"\x06backup\x18\xd4\x02 \x01(\tR\x06backup\x12\x1d\n" +
 	"\tsignature\x18\xe8\x02 \x01(\fR\tsignature\x12\x0e\n" +
@@ -2264,7 +2280,8 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\rmodule_budget\x187 \x01(\x03R\fmoduleBudget\x12-\n" +
 	"\x13module_budget_as_of\x188 \x01(\x04R\x10moduleBudgetAsOf\x12\x1f\n" +
 	"\vcompiled_at\x189 \x01(\x03R\n" +
-	"compiledAt\x12!\n" +
+	"compiledAt\x12-\n" +
+	"\x12modules_busy_until\x18\x94( \x01(\x03R\x10modulesBusyUntil\x12!\n" +
 	"\ffailed_heirs\x18; \x03(\rR\vfailedHeirs\x12#\n" +
 	"\rheirs_failure\x18< \x01(\tR\fheirsFailure\x12\x15\n" +
 	"\x05heirs\x18\x94\x05 \x03(\rR\x05heirs\x12\x1e\n" +
@@ -2273,11 +2290,12 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x0epilot_ended_at\x18\x96\x05 \x01(\x03R\fpilotEndedAt\x12\x1b\n" +
 	"\bslowness\x18\x97\x05 \x01(\x01R\bslowness\x12 \n" +
 	"\vslowness_at\x18\x98\x05 \x01(\x03R\n" +
-	"slownessAt\"P\n" +
+	"slownessAt\"i\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\"~\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\x12\x17\n" +
+	"\x06queued\x18\x94( \x01(\bR\x06queued\"~\n" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
