@@ -173,6 +173,7 @@ func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err err
 		return err
 	}
 	defer engine.Close()
+	engine.Demote = process.Demote
 
 	n.log.Info("starting", "pid", os.Getpid(), "generation", n.self.Generation, "listen", config.Listen)
 	if n.isGateway() {

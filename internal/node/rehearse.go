@@ -14,6 +14,7 @@ import (
 
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/program"
+	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/versions"
 	"meridian/internal/replica"
@@ -53,7 +54,8 @@ func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehears
 	}
 	defer engine.Close()
 	cfg := replicaConfig(folder, config)
-	cfg.Load = engine.Load
+	engine.Demote = process.Demote
+	cfg.Load = func(code []byte) (sandbox.Program, error) { return engine.LoadApart(context.Background(), code) }
 	for attempt := 1; ; attempt++ {
 		if err := rehearseOnCopy(cfg, r); !errors.Is(err, store.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) || attempt == copyAttempts {
 			return err

@@ -193,7 +193,10 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	if config.FS, err = disk.In(k.data); err != nil {
 		return err
 	}
-	config.Load, config.Cached, config.Log, config.Ballast = engine.Load, engine.Cached, k.log, k.ballast
+	compilers, endCompilers := context.WithCancel(context.WithoutCancel(ctx))
+	defer endCompilers()
+	config.Load = func(code []byte) (sandbox.Program, error) { return engine.LoadApart(compilers, code) }
+	config.Cached, config.Log, config.Ballast = engine.Cached, k.log, k.ballast
 	config.Home, config.Generation, config.Mounts = string(k.folder), uint64(k.self.Generation), mountsOf(config.Dir)
 	config.Route = disk.Route(config.Dir, datadir.Log)
 	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
@@ -240,6 +243,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	k.waiting.Store(new("its disk to close"))
 	k.open.Store(nil)
 	k.life.Store(nil)
+	endCompilers()
 	w.Stop()
 	return errors.Join(err, r.Close())
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host"
 	"meridian/internal/statemachine/host/programs"
+	"meridian/internal/storage/store"
 )
 
 type moduleHash = [sha256.Size]byte
@@ -178,16 +180,28 @@ func (l *moduleLoader) run(q *loadQueue, hash moduleHash, step func(*host.Host) 
 }
 
 // stepped takes a step's result to the machine lane, and there calls release first. A module that is not done must be compiled.
+// So must one that this machine has failed on, after a pause. The replica goes on meanwhile, and reports that it lacks the module.
 func (l *moduleLoader) stepped(h *host.Host, hash moduleHash, done bool, err error, release func()) {
-	if err != nil && !errors.Is(err, sandbox.ErrInvalidModule) {
+	if errors.Is(err, store.ErrDamaged) {
 		l.a.r.fail(err)
 		return
 	}
+	compile := func() { l.compilers.waiting = append(l.compilers.waiting, hash) }
 	l.a.lane.Do(func() {
 		switch release(); {
 		case l.a.host != h:
+		case err != nil && !errors.Is(err, sandbox.ErrInvalidModule):
+			l.a.r.cfg.Log.Warn("could not load a module, and will try again", "module", hex.EncodeToString(hash[:]), "error", err)
+			l.stages[hash] = compiling
+			l.a.lane.After(l.a.r.limits.CompiledAgain.Get(), func() {
+				if l.a.host == h {
+					compile()
+					l.dispatch()
+				}
+			})
 		case !done:
-			l.stages[hash], l.compilers.waiting = compiling, append(l.compilers.waiting, hash)
+			l.stages[hash] = compiling
+			compile()
 		default:
 			l.finish(hash)
 		}

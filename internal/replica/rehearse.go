@@ -31,7 +31,7 @@ func Rehearse(cfg Config, s *store.Store, from []int) error {
 	for _, hash := range h.ModulesInUse() {
 		program, err := cfg.Load(h.Modules().Code(hash))
 		if err != nil && s.Err() == nil {
-			return fmt.Errorf("module %x: %w", hash, err)
+			return fmt.Errorf("module %x, which %s runs: %w", hash, h.UserOf(hash), err)
 		} else if resident, ok := program.(sandbox.Resident); ok {
 			resident.Close()
 		}

@@ -1,17 +1,20 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"meridian/internal/protocol/grid"
 	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
+	"meridian/internal/sandbox/x64"
 )
 
 // Each of these is within the counts. The allowances are small, as if the counts were wrong again.
@@ -71,7 +74,8 @@ func TestAModuleMayHaveNoMoreMachineCodeThanItCountsFor(t *testing.T) {
 	for _, compiler := range []string{"", "wazero"} {
 		t.Setenv(compilerVariable, compiler) // for the child
 		dir := t.TempDir()
-		err := runCheck(checkAllowance, dir, over, grid.ModuleMemory(len(over)))
+		own, _ := NewEngine(dir)
+		err := own.CheckApart(over, grid.ModuleMemory(len(over)))
 		if !errors.Is(err, ErrBloated) || !errors.Is(err, ErrInvalidModule) || !strings.Contains(err.Error(), strconv.Itoa(grid.ModuleMemory(len(over)))) {
 			t.Fatalf("with the compiler %q: %v", compiler, err)
 		}
@@ -79,7 +83,7 @@ func TestAModuleMayHaveNoMoreMachineCodeThanItCountsFor(t *testing.T) {
 		if kept, _ := filepath.Glob(filepath.Join(dir, "*"+entrySuffix)); len(kept) > 0 {
 			t.Errorf("the cache keeps %v", kept)
 		}
-		if err := runCheck(checkAllowance, dir, fits, grid.ModuleMemory(len(fits))); err != nil {
+		if err := own.CheckApart(fits, grid.ModuleMemory(len(fits))); err != nil {
 			t.Errorf("a third of that, with the compiler %q: %v", compiler, err)
 		}
 	}
@@ -87,4 +91,92 @@ func TestAModuleMayHaveNoMoreMachineCodeThanItCountsFor(t *testing.T) {
 		t.Errorf("the compilers give different verdicts: %v", verdicts)
 	}
 	load(t, over) // as a replica must, if an earlier release has stored it
+}
+
+// inChildOnly returns an engine whose own compiler fails the test, and a count of its children.
+func inChildOnly(t *testing.T, dir string) (*Engine, *int) {
+	e, _ := NewEngine(dir)
+	children := new(int)
+	e.Demote = func(int) { *children++ }
+	e.compile = func(*Module, *artifact, func(executable) error) ([]byte, error) {
+		t.Error("the module was compiled in this process")
+		return nil, errors.ErrUnsupported
+	}
+	return e, children
+}
+
+func TestALoadApartCompilesInOneChildWithOrWithoutACache(t *testing.T) {
+	code, _ := probeCode()
+	want := runCall(probe(t), "typical", "some words")
+	for _, dir := range []string{t.TempDir(), "", filepath.Join(os.DevNull, "cache")} {
+		e, children := inChildOnly(t, dir)
+		for range 2 {
+			p, err := e.LoadApart(t.Context(), code)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := runCall(p, "typical", "some words"); got != want || *children != 1 {
+				t.Errorf("with the cache %q and %d children: got %+v, want %+v", dir, *children, got, want)
+			}
+		}
+	}
+}
+
+// A host turns ErrInvalidModule into a reject of the call, which another replica would run.
+func TestOnlyWhatEveryMachineRefusesIsAnInvalidModule(t *testing.T) {
+	ended, end := context.WithCancel(t.Context())
+	end()
+	e, _ := inChildOnly(t, "")
+	code, _ := probeCode()
+	_, overMemory := e.loadWithin(t.Context(), allowance{Bytes: 1, Total: time.Hour}, code)
+	_, overTime := e.loadWithin(t.Context(), allowance{Bytes: 1 << 40}, code)
+	_, cancelled := e.LoadApart(ended, code)
+	e.Demote = func(pid int) { syscall.Kill(pid, syscall.SIGKILL) }
+	_, killed := e.LoadApart(t.Context(), code)
+	refused := []error{overMemory, overTime, cancelled, killed}
+	if x64.Supported() {
+		m, _ := rewritten(guest(nil))
+		m.Funcs[0].Idioms, m.Funcs[0].Body = nil, Code{}.Op(I32Add).Op(End) // as if our compiler had a fault
+		_, failed := buildOwn(m, new(artifact), nil)
+		refused = append(refused, failed)
+	}
+	for i, err := range refused {
+		if err == nil || errors.Is(err, ErrInvalidModule) {
+			t.Errorf("case %d gave %v", i, err)
+		}
+	}
+	e.Demote = nil
+	for _, compiler := range []string{"", "wazero"} {
+		t.Setenv(compilerVariable, compiler) // for the child
+		if _, err := e.LoadApart(t.Context(), guest(Code{}.Op(I32Add))); !errors.Is(err, ErrInvalidModule) {
+			t.Errorf("with the compiler %q, code that is not valid gave %v", compiler, err)
+		}
+	}
+}
+
+// holding keeps so many operands across so many branches. wazero's memory grows with their product.
+func holding(operands, branches int) []byte {
+	var body Code
+	for i := range operands {
+		body = body.Get(localSize).I32(int32(i)).Op(I32Mul)
+	}
+	body = append(body, slices.Repeat(Code{}.Get(localSize).Op(I32Eqz).Op(If).I32(0).Get(localSize).Access(I32Store, 0).Op(End), branches)...)
+	return guest(slices.Concat(body, slices.Repeat(Code{}.Op(I32Add), operands-1)).Op(LocalSet, localScratch).I32(0).Get(localScratch).Access(I32Store, 0))
+}
+
+// S4101
+func TestACheckRefusesWhatOnlyTheOtherCompilerCannotTake(t *testing.T) {
+	e, _ := NewEngine(t.TempDir())
+	allowed, code := allowance{192 << 20, time.Hour, time.Hour}, holding(5000, 5000)
+	for range 2 { // the first has left its machine code in the cache
+		if err := e.checkWithin(allowed, code, MaxModule); !errors.Is(err, ErrInvalidModule) || !strings.Contains(err.Error(), "MiB to compile") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if err := e.checkWithin(allowed, holding(100, 100), MaxModule); err != nil {
+		t.Error(err)
+	}
+	if probe(t).(*instance).compiled.intricate {
+		t.Error("an ordinary module is checked with both compilers, which takes thrice as long")
+	}
 }

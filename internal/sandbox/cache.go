@@ -8,6 +8,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -90,7 +91,10 @@ func (c cache) open(hash [sha256.Size]byte) *compiled {
 	}
 	buffer := readBuffers.Get().(*bytes.Buffer)
 	defer readBuffers.Put(buffer)
-	a := readArtifact(f, buffer)
+	var a *artifact
+	if info, err := f.Stat(); err == nil {
+		a = readArtifact(f, info.Size(), f.Name(), buffer)
+	}
 	if a == nil {
 		f.Close()
 		return nil
@@ -116,21 +120,17 @@ func (c cache) remove(hash [sha256.Size]byte) {
 var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readArtifact returns nil if the file is damaged. The guest's memory in its snapshot aliases the buffer.
-func readArtifact(f *os.File, buffer *bytes.Buffer) *artifact {
-	info, err := f.Stat()
-	if err != nil {
-		return nil
-	}
+func readArtifact(f io.ReaderAt, fileSize int64, path string, buffer *bytes.Buffer) *artifact {
 	var trailer [trailerBytes]byte
-	end := info.Size() - trailerBytes
-	_, err = f.ReadAt(trailer[:], end)
+	end := fileSize - trailerBytes
+	_, err := f.ReadAt(trailer[:], end)
 	size, sum := binary.LittleEndian.Uint64(trailer[:]), binary.LittleEndian.Uint64(trailer[8:])
 	if err != nil || size > uint64(end) {
 		return nil
 	}
 	buffer.Grow(int(size))
 	a, encoded := new(artifact), buffer.AvailableBuffer()[:size]
-	if _, err := f.ReadAt(encoded, end-int64(size)); err != nil || checksum(f.Name(), encoded) != sum {
+	if _, err := f.ReadAt(encoded, end-int64(size)); err != nil || checksum(path, encoded) != sum {
 		return nil
 	}
 	rest := bytes.NewBuffer(encoded)
@@ -145,29 +145,37 @@ func readArtifact(f *os.File, buffer *bytes.Buffer) *artifact {
 
 // add keeps a module, if it can. The file is not synced: after a power cut its checksums tell.
 func (c cache) add(hash [sha256.Size]byte, a *artifact, code []byte) {
-	var encoded bytes.Buffer
-	if c.dir == "" || gob.NewEncoder(&encoded).Encode(a) != nil {
+	if c.dir == "" {
 		return
 	}
 	c.prune(maxUnusedBytes)
-	path, rest := c.path(hash), encoded.Bytes()
-	if a.Snapshot != nil {
-		rest = appendRuns(rest, a.Snapshot.guest)
-	}
+	path := c.path(hash)
 	f, err := os.CreateTemp(c.dir, filepath.Base(path)+".*")
 	if err != nil {
 		return
 	}
-	var codeErr error
-	for part := range slices.Chunk(code, writeBytes) {
-		if _, codeErr = f.Write(part); codeErr != nil {
-			break
-		}
-	}
-	_, err = f.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(rest, uint64(len(rest))), checksum(path, rest)))
-	if errors.Join(codeErr, err, f.Close()) != nil || os.Rename(f.Name(), path) != nil {
+	if errors.Join(writeEntry(f, path, a, code), f.Close()) != nil || os.Rename(f.Name(), path) != nil {
 		os.Remove(f.Name())
 	}
+}
+
+// writeEntry writes the content of the file with this path.
+func writeEntry(w io.Writer, path string, a *artifact, code []byte) error {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(a); err != nil {
+		return err
+	}
+	rest := encoded.Bytes()
+	if a.Snapshot != nil {
+		rest = appendRuns(rest, a.Snapshot.guest)
+	}
+	for part := range slices.Chunk(code, writeBytes) {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(rest, uint64(len(rest))), checksum(path, rest)))
+	return err
 }
 
 // lock waits for any other process that is compiling a module, so that one does the work for all.

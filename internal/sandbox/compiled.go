@@ -21,6 +21,7 @@ type artifact struct {
 	Wazero   *wazeroOutline
 	Snapshot *snapshot // nil if that is too large: the outline then has the module's data, and each instance initialises itself
 
+	Intricate                bool // see rewrite.IsIntricate
 	GlobalsBytes             int
 	ModuleBytes              int // as it was deployed
 	ModuleHeap, InstanceHeap int // about the bytes that are allocated for each
@@ -32,6 +33,7 @@ type compiled struct {
 	code         *native.Code
 	start        *snapshot // if not nil, instances begin there, with this image
 	image        *image
+	intricate    bool
 	globalsBytes int // of those that are saved
 	own, bytes   int // about the memory of an instance, beside its guest's, and of the module
 }
@@ -51,10 +53,13 @@ func (c *compiled) Bytes() int { return c.bytes }
 // buildArtifact returns a module's artifact and its machine code. It makes one instance, with initialise.
 func buildArtifact(code []byte, compile compiler, initialise func(*compiled) (*instance, error)) (*artifact, []byte, error) {
 	m, err := rewritten(code)
+	if err == nil {
+		err = validate(m.Encode())
+	}
 	if err != nil {
 		return nil, nil, invalid(err)
 	}
-	a := &artifact{ModuleBytes: len(code)}
+	a := &artifact{ModuleBytes: len(code), Intricate: rewrite.IsIntricate(m)}
 	for _, g := range m.Globals[:len(m.Globals)-meter.Globals] {
 		if g.Mutable {
 			a.GlobalsBytes += 8
@@ -98,7 +103,7 @@ func dataBytes(m *wasm.Module) (bytes int) {
 
 // open makes a module of an artifact and its code, which it takes over closing.
 func (a *artifact) open(code *native.Code) (_ *compiled, err error) {
-	c := &compiled{code: code, globalsBytes: a.GlobalsBytes, own: a.InstanceHeap, bytes: a.ModuleHeap + max(0, code.PrivateBytes()-usualCodePerByte*a.ModuleBytes)}
+	c := &compiled{code: code, intricate: a.Intricate, globalsBytes: a.GlobalsBytes, own: a.InstanceHeap, bytes: a.ModuleHeap + max(0, code.PrivateBytes()-usualCodePerByte*a.ModuleBytes)}
 	free := code.Close
 	if a.Own != nil {
 		c.executable = a.Own.open(code)

@@ -43,6 +43,20 @@ func TestARunThatIsTooDeepTakesAllItsFuelEvenIfItHasRejected(t *testing.T) {
 	}
 }
 
+// Earlier releases have accepted such a module, and grids have it (S4123).
+func TestAFunctionWithMoreOperandsThanAFrameHoldsIsTooDeepOnlyIfItIsCalled(t *testing.T) {
+	const operands, deep = meter.MaxFrame/8 + 1, funcHandle + 2
+	add := func(m *Module) {
+		m.AddFunc(signature("i:").parse(), nil, slices.Concat(slices.Repeat(Code{}.Get(0), operands), slices.Repeat(Code{}.Op(Drop), operands)))
+	}
+	if got := onBoth(t, guest(nil, add)); got.err != "<nil>" {
+		t.Errorf("without a call of it: %+v", got)
+	}
+	if got := onBoth(t, guest(Code{}.I32(0).Op(Call, deep), add)); got.err != ErrTooDeep.Error() {
+		t.Errorf("with one: %+v", got)
+	}
+}
+
 func TestCallsThroughTheTable(t *testing.T) {
 	const typeOfGet, typeOfInbox, sameAsInbox = 1, 3, 4
 	table := func(m *Module) {

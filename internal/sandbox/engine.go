@@ -19,6 +19,9 @@ import (
 //
 // Compiled code lives as long as a Program uses it.
 type Engine struct {
+	// Demote, if it is set before any use, is given each child process that compiles, to lower its priority.
+	Demote func(pid int)
+
 	cache                        cache
 	opening, compiling, checking singleflight.Group
 	compile                      compiler
@@ -55,9 +58,9 @@ func NewEngine(cacheDir string) (_ *Engine, err error) {
 }
 
 // Load returns a new instance of a module, initialised. It takes seconds for a Go
-// module that this machine has not seen before.
+// module that this machine has not seen before. That is for tools and tests: a node uses LoadApart.
 func (e *Engine) Load(code []byte) (Program, error) {
-	c, err := e.compiledFor(code)
+	c, err := e.compiledFor(code, e.build)
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +76,13 @@ func (e *Engine) Cached(hash [sha256.Size]byte) Template {
 	return nil
 }
 
-// Check reports whether Load accepts a module. As that is deterministic, every
-// replica will accept it too.
+// Check reports whether Load accepts a module.
 func (e *Engine) Check(code []byte) error {
 	p, err := e.Load(code)
 	if err == nil {
 		p.(Resident).Close() // its memory is outside Go's heap, and brings no collection nearer
 	}
-	return err
+	return refusal(err)
 }
 
 // Close makes Load fail. Programs go on working, and are freed once unreachable.
@@ -91,7 +93,8 @@ func (e *Engine) Close() error {
 	return nil
 }
 
-func (e *Engine) compiledFor(code []byte) (*compiled, error) {
+// compiledFor finds a module, or else has it built.
+func (e *Engine) compiledFor(code []byte, build func([sha256.Size]byte, []byte) (*compiled, error)) (*compiled, error) {
 	if len(code) > MaxModule {
 		return nil, invalid(fmt.Errorf("it has %d bytes, and the limit is %d", len(code), MaxModule))
 	}
@@ -104,10 +107,7 @@ func (e *Engine) compiledFor(code []byte) (*compiled, error) {
 		if c, err := e.find(hash); c != nil || err != nil { // another process has built it meanwhile
 			return c, err
 		}
-		c, err := e.build(hash, code)
-		if len(code) >= largeModule {
-			debug.FreeOSMemory()
-		}
+		c, err := build(hash, code)
 		if err == nil {
 			e.remember(hash, c)
 		}
@@ -144,6 +144,9 @@ func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
 }
 
 func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
+	if len(code) >= largeModule {
+		defer debug.FreeOSMemory()
+	}
 	a, machineCode, err := buildArtifact(code, e.compile, e.initialise)
 	if err != nil {
 		return nil, err

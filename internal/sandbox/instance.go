@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ type instance struct {
 	imageTicks uint64
 	args       [1]uint64
 	hasQueries bool
+	trouble    error // see TroubleOf
 	run
 
 	compiled *compiled // kept alive, for other instances to find
@@ -86,6 +88,9 @@ func (p *instance) Bytes() (own, shared int) {
 // Close implements Resident.
 func (p *instance) Close() { p.free() }
 
+// Trouble serves TroubleOf.
+func (p *instance) Trouble() error { return p.trouble }
+
 func (p *instance) initialise() error {
 	if err := p.runner.begin(initFuel, creditPerFuel*initFuel); err != nil {
 		return err
@@ -93,7 +98,9 @@ func (p *instance) initialise() error {
 	defer p.runner.end()
 	defer p.memory.clearMeters()
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
-		if err := p.enter(name); err != nil {
+		if err := p.enter(name); p.trouble != nil {
+			return p.trouble
+		} else if err != nil {
 			return invalid(fmt.Errorf("its initialisation failed: %w", err))
 		}
 		if name == exportInbox {
@@ -111,8 +118,11 @@ func (p *instance) initialise() error {
 // Run implements Program.
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	fuel = max(0, min(fuel, initFuel))
-	if err := p.runner.begin(fuel, creditPerFuel*fuel); err != nil {
-		panic(fmt.Errorf("sandbox: %w", err)) // this machine's trouble must never become a service's outcome
+	if p.trouble == nil {
+		p.trouble = p.runner.begin(fuel, creditPerFuel*fuel)
+	}
+	if p.trouble != nil {
+		return fuel, p.trouble
 	}
 	p.run = run{host: h, message: m, ticks: p.imageTicks, scan: scan{from: p.scan.from, to: p.scan.to}}
 	copy(p.memory.savedGlobals(), p.globals)
@@ -124,11 +134,14 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	left := p.runner.fuel() - p.owed - p.memory.reset()
 	if len(p.memory.guest) > p.memory.imageSize {
 		p.memory.releaseGrowth()
-		p.runner.shrink(p.memory.imageSize)
+		p.trouble = cmp.Or(p.trouble, p.runner.shrink(p.memory.imageSize))
 	}
 	surcharges := creditPerFuel*fuel - max(0, p.runner.credit())
 	p.runner.end()
-	runtime.KeepAlive(p)   // or its memory could be unmapped during the reset
+	runtime.KeepAlive(p) // or its memory could be unmapped during the reset
+	if p.trouble != nil {
+		return fuel, p.trouble
+	}
 	if err == ErrTooDeep { // how far it got must make no difference: see halt.overflowed
 		return fuel, err
 	}

@@ -16,7 +16,7 @@ func TestALargeGoModuleLoadsAndFitsItsFuel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := runCheck(allowance{checkAllowance.bytes / 2, time.Hour, checkAllowance.initialise}, "", code, grid.ModuleMemory(len(code))); err != nil {
+	if err := engine.checkWithin(allowance{checkAllowance.Bytes / 2, time.Hour, checkAllowance.Initialise}, code, grid.ModuleMemory(len(code))); err != nil {
 		t.Error("with half the memory:", err)
 	}
 	began := time.Now()

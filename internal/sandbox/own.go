@@ -1,13 +1,6 @@
 package sandbox
 
 import (
-	"context"
-	"errors"
-
-	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/api"
-	"github.com/tetratelabs/wazero/experimental"
-
 	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/native"
 	"meridian/internal/sandbox/wasm"
@@ -29,12 +22,9 @@ const maxTrace = 30
 
 // buildOwn is the compiler of package x64.
 func buildOwn(m *wasm.Module, a *artifact, initialise func(executable) error) ([]byte, error) {
-	if err := validate(m.Encode()); err != nil {
-		return nil, invalid(err)
-	}
 	machineCode, layout, err := x64.Compile(m)
 	if err != nil {
-		return nil, invalid(err)
+		return nil, compilerError{err}
 	}
 	o := &ownOutline{Layout: layout, Imports: m.Imports, Exports: map[string]uint32{}, Memory: m.Memory, Data: m.Data}
 	for _, e := range m.Exports {
@@ -61,21 +51,6 @@ func buildOwn(m *wasm.Module, a *artifact, initialise func(executable) error) ([
 }
 
 const heapPerOwnModule = 16 << 10
-
-// validate has wazero check a module, so that all machines accept the same ones. wazero has no way to do only that, but
-// between checking a module and compiling it, it asks for listeners.
-func validate(code []byte) (err error) {
-	errValid := errors.New("valid")
-	defer func() {
-		if cause := recover(); cause != nil && cause != errValid {
-			err = compilerFailed(cause)
-		}
-	}()
-	stop := experimental.FunctionListenerFactoryFunc(func(api.FunctionDefinition) experimental.FunctionListener { panic(errValid) })
-	ctx := experimental.WithFunctionListenerFactory(context.Background(), stop)
-	_, err = newRuntime(ctx, wazero.NewRuntimeConfigInterpreter().WithDebugInfoEnabled(false)).CompileModule(ctx, code)
-	return err
-}
 
 // ownCode is an executable.
 type ownCode struct {
@@ -175,14 +150,19 @@ func (r *ownRunner) Import(nth int, args []uint64) { r.p.serve(&r.imports[nth], 
 
 // Resize implements x64.Host.
 func (r *ownRunner) Resize(size int) {
-	if err := r.guest.Memory.Resize(size); err != nil {
-		panic(err) // this machine's trouble
+	if r.p.trouble = r.resize(size); r.p.trouble != nil {
+		r.p.abort(r.p.trouble)
 	}
-	r.p.memory.guest = r.guest.Memory.Bytes()
 }
 
-func (r *ownRunner) shrink(size int)    { r.Resize(size) }
-func (r *ownRunner) fuel() int64        { return *r.workspace.Fuel() }
-func (r *ownRunner) setFuel(fuel int64) { *r.workspace.Fuel() = fuel }
-func (r *ownRunner) credit() int64      { return *r.workspace.Credit() }
-func (r *ownRunner) bytes() int         { return 0 }
+func (r *ownRunner) resize(size int) error {
+	err := r.guest.Memory.Resize(size)
+	r.p.memory.guest = r.guest.Memory.Bytes()
+	return err
+}
+
+func (r *ownRunner) shrink(size int) error { return r.resize(size) }
+func (r *ownRunner) fuel() int64           { return *r.workspace.Fuel() }
+func (r *ownRunner) setFuel(fuel int64)    { *r.workspace.Fuel() = fuel }
+func (r *ownRunner) credit() int64         { return *r.workspace.Credit() }
+func (r *ownRunner) bytes() int            { return 0 }

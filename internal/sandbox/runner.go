@@ -46,7 +46,7 @@ type runner interface {
 	setFuel(int64)
 	credit() int64
 	// shrink takes grown memory away.
-	shrink(size int)
+	shrink(size int) error
 	// bytes is about the memory that it holds, beside the guest's.
 	bytes() int
 }

@@ -90,8 +90,19 @@ type Host interface {
 // Its memory is freed when it becomes unreachable.
 type Program interface {
 	// Run handles m with at most this much fuel, and returns how much it used.
-	// The text of an error is deterministic.
+	// The text of an error is deterministic, unless TroubleOf then has one.
 	Run(h Host, m *Message, fuel int64) (used int64, err error)
+}
+
+// TroubleOf returns what this machine has refused a Program in one of its runs, such as memory, or nil. Nothing may come of
+// that run, since another machine would have gone on. All later ones fail too.
+//
+// It is asked apart from Run's error, which passes through many hands that could take it for the handler's own.
+func TroubleOf(p Program) error {
+	if p, ok := p.(interface{ Trouble() error }); ok {
+		return p.Trouble()
+	}
+	return nil
 }
 
 // A Resident is a Program that knows what memory it holds, and can free that at once. Those of an Engine are.
@@ -145,7 +156,7 @@ func (r Reject) Error() string { return string(r) }
 const ErrNoQueries Reject = "the service has no queries"
 
 // ErrInvalidModule is wrapped by the errors of Check and Load that are the
-// module's fault. Any other error is this machine's.
+// module's fault. Those of Load are the same on every machine. Any other error is this machine's, also a compiler's failure.
 var ErrInvalidModule = errors.New("invalid module")
 
 // ErrBloated is an ErrInvalidModule of CheckApart alone: Load would take the module, but its group's budget would not cover it.

@@ -96,7 +96,7 @@ type wazeroCode struct {
 	module  wazero.CompiledModule
 }
 
-// compileWithWazero validates and compiles a rewritten module. It does so on one goroutine,
+// compileWithWazero compiles a rewritten module. It does so on one goroutine,
 // though several would be faster, so that a module that makes the compiler panic
 // is refused and doesn't stop the process.
 //
@@ -120,6 +120,21 @@ func compileWithWazero(code []byte, config wazero.RuntimeConfig) (_ *wazeroCode,
 	return &wazeroCode{r, module}, nil
 }
 
+// validate has wazero check a module, so that all machines accept the same ones. wazero has no way to do only that, but
+// between checking a module and compiling it, it asks for listeners.
+func validate(code []byte) (err error) {
+	errValid := errors.New("valid")
+	defer func() {
+		if cause := recover(); cause != nil && cause != errValid {
+			err = compilerFailed(cause)
+		}
+	}()
+	stop := experimental.FunctionListenerFactoryFunc(func(api.FunctionDefinition) experimental.FunctionListener { panic(errValid) })
+	ctx := experimental.WithFunctionListenerFactory(context.Background(), stop)
+	_, err = newRuntime(ctx, wazero.NewRuntimeConfigInterpreter().WithDebugInfoEnabled(false)).CompileModule(ctx, code)
+	return err
+}
+
 var firstRuntime sync.Once
 
 // newRuntime makes a process's first runtime alone, because wazero then stores its version in a global that has no lock.
@@ -138,12 +153,12 @@ func compilerFailed(cause any) error {
 	return fmt.Errorf("the compiler failed on it: %v", cause)
 }
 
-// blame calls wazero's error the module's fault, unless the system has refused something.
+// blame calls wazero's error on a valid module its own failure, unless the system has refused something.
 func blame(err error) error {
 	if errors.As(err, new(syscall.Errno)) {
 		return fmt.Errorf("this machine can't map compiled code: %w", err)
 	}
-	return invalid(err)
+	return compilerError{err}
 }
 
 // provideImports makes the imports available to the modules of r.
@@ -324,11 +339,12 @@ func (r *wazeroRunner) overflowed(err error) bool {
 }
 
 // shrink has no operation of WebAssembly to use, but wazero takes a memory's size from whatever Reallocate returns.
-func (r *wazeroRunner) shrink(size int) {
+func (r *wazeroRunner) shrink(size int) error {
 	r.memory.shrinkTo = size
 	r.module.Memory().Grow(1)
 	r.memory.shrinkTo = -1
 	if r.noteSize(); int(r.module.Memory().Size()) != meter.Base+size {
-		panic("sandbox: wazero did not shrink a guest's memory")
+		return errors.New("wazero did not shrink a guest's memory")
 	}
+	return nil
 }

@@ -205,6 +205,7 @@ type Replica struct {
 	// CopyGrace is how long it waits for those that the group can't.
 	CopyGrace Duration `default:"10s" draw:"1us.."`
 	// CompiledAgain is after how long a leader repeats that a module is compiled, if the group still waits for it.
+	// A replica that has failed to compile one tries again as often.
 	CompiledAgain Duration `default:"10s" draw:"100ms.."`
 	// ApplyGrace is how long a majority that has applied an index does.
 	ApplyGrace Duration `default:"500ms" draw:"1us.."`

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -40,13 +41,25 @@ func runInSpareTime() {
 }
 
 // GiveWay has this whole process leave the CPUs to any other that wants them, but for a tenth of a share.
-func GiveWay() {
-	threads, _ := os.ReadDir("/proc/self/task") // later ones inherit it
+func GiveWay() { giveWay(os.Getpid()) }
+
+// Demote is GiveWay for a child process (journal/compiling-apart.md). It is also the first to end if the machine runs out of memory.
+func Demote(pid int) {
+	giveWay(pid)
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0) // it is only a hint
+}
+
+func giveWay(pid int) {
+	lower := func(thread int) {
+		if attr, err := unix.SchedGetAttr(thread, 0); err == nil && (attr.Policy == unix.SCHED_NORMAL || attr.Policy == unix.SCHED_BATCH) {
+			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, spareNice)
+			_ = unix.SchedSetAttr(thread, attr, 0) // it is only a hint
+		}
+	}
+	lower(pid) // first, since it may be starting the others, which inherit this
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, spareNice)
-			_ = unix.SchedSetAttr(id, attr, 0) // it is only a hint
-		}
+		lower(id)
 	}
 }

@@ -9,3 +9,6 @@ func runInSpareTime() {}
 
 // GiveWay does nothing but on Linux.
 func GiveWay() {}
+
+// Demote does nothing but on Linux.
+func Demote(int) {}

@@ -97,7 +97,7 @@ func (ps *programs) make(p *program, newInstance func() (sandbox.Program, error)
 	})
 }
 
-// used follows a turn, which may have made an instance larger.
+// used follows a turn, which may have made an instance larger, or unfit.
 func (ps *programs) used(p *program) {
 	bytes := leastBytes
 	if resident, ok := p.Program.(sandbox.Resident); ok {
@@ -105,6 +105,10 @@ func (ps *programs) used(p *program) {
 		bytes = max(bytes, own)
 	}
 	p.bytes, ps.bytes, ps.inUse = bytes, ps.bytes+bytes-p.bytes, nil
+	if sandbox.TroubleOf(p.Program) != nil {
+		ps.drop(p)
+		return
+	}
 	for ps.cfg.Limits.Queries.ProgramBytes.Exceeded(ps.bytes - p.bytes) {
 		var oldest *program
 		for _, other := range ps.all {

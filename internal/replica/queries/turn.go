@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian/internal/protocol/grid"
+	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/readonly"
 	"meridian/internal/storage/store"
 )
@@ -99,6 +100,11 @@ func (d *Desk) takeTurn(s *stint) {
 		if t.lost {
 			d.limits.ViewBytes.Use()
 			s.work = max(s.work, s.limit.Get())
+			break
+		}
+		if t.program != nil && sandbox.TroubleOf(t.program.Program) != nil {
+			d.outbox.refuse(q, grid.QueryLater) // so another replica is asked
+			d.pop(l)
 			break
 		}
 		d.outbox.add(q.Asker, t.state, &result)

@@ -36,8 +36,8 @@ const (
 	accessSlots = 2  // for checking an address
 )
 
-// frame is an upper bound of the native frame, in bytes.
-func (f *function) frame() int64 {
+// frame is an upper bound of the native frame, in bytes: that of either compiler, and that of wazero.
+func (f *function) frame() (either, forWazero int64) {
 	count := fixedSlots + f.slots.count + int64(len(f.locals)+len(f.payments))
 	for _, l := range f.slots.locals {
 		if l.carried {
@@ -45,13 +45,13 @@ func (f *function) frame() int64 {
 		}
 	}
 	// Format 25 took size.bytes from half as much stack, and whatever fitted then must fit now.
-	forWazero := min(8*count, 2*f.size.bytes())
+	forWazero = min(8*count, 2*f.size.bytes())
 	// Package x64 has a slot for each local and each depth, and checks its frames against this figure.
 	// It is the larger only if the depth exceeds all the values counted by over 32, as only copies of variables can make it.
 	forOwn := 8 * int64(len(f.locals)+f.slots.depth+addedSlots)
 	// Nothing tests the fuel as calls return, so each that is under way can run to its end. A byte for each instruction bounds
 	// that work by the stack's size. It is the largest only for code that makes next to no values.
-	return max(forWazero, forOwn, min(int64(f.slots.clock), meter.MaxFrame))
+	return max(forWazero, forOwn, min(int64(f.slots.clock), meter.MaxFrame)), forWazero
 }
 
 // followSlots counts an instruction. The scopes are still those from before it.

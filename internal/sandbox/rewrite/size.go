@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"errors"
+	"slices"
 
 	"meridian/internal/sandbox/meter"
 	"meridian/internal/sandbox/wasm"
@@ -16,11 +17,21 @@ const (
 	maxTangle    = 2 << 30 // of all functions; up to a minute of its quadratic work
 )
 
+// intricateSpan is a wasm.Func.Span that costs wazero up to about 200 MiB. It notes each value that is live in each block,
+// and nearly any instruction may begin a block once it is rewritten.
+const intricateSpan = 8 << 20
+
+// IsIntricate reports whether a rewritten module may cost wazero far more than these limits suggest. No limit is set on that,
+// since grids have stored such modules.
+func IsIntricate(m *wasm.Module) bool {
+	return slices.ContainsFunc(m.Funcs, func(f wasm.Func) bool { return f.Span > intricateSpan })
+}
+
 // A size is what a function will ask of the engine, at worst.
 type size struct {
 	locals, mutableGlobals int
 	values                 int64 // that the compiler may make
-	frame                  int64 // see frame.go
+	frame, frameForWazero  int64 // see frame.go
 	moves                  int64 // of variables, on the way to where paths join
 	branches, loops        int64
 }

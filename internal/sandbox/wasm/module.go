@@ -51,6 +51,7 @@ type Func struct {
 	Locals    []Type // numbered after the parameters
 	Body      Code   // with its final End
 	Idioms    []Idiom
+	Span      int64 // once it is rewritten: its instructions, times the most values that it may hold at once
 }
 
 // An Idiom tells a compiler what some of a body's instructions amount to. It is not encoded, so no module can bring its own.

@@ -73,6 +73,8 @@ type Workspace struct {
 	meters     []byte
 	stackPages []byte // the control too
 	guest      *Guest
+	room       room
+	firstSize  int // of the guest's memory
 	busy       atomic.Bool
 	_          [64]byte // keeps two off one line of the cache
 }
@@ -96,7 +98,7 @@ func Take(g *Guest) (w *Workspace, err error) {
 			return nil, err
 		}
 	}
-	w.guest, w.memory = g, address(g.Memory.reserved)
+	w.guest, w.memory, w.firstSize = g, address(g.Memory.reserved), g.Memory.size
 	w.codeFrom = address(g.Code)
 	w.codeTo, w.exit = w.codeFrom+uintptr(len(g.Code)), w.codeFrom+uintptr(g.Layout.Exit)
 	w.below = 0 // so the model of code, whose stamps are other modules', is off until the entry has emptied it
@@ -106,6 +108,7 @@ func Take(g *Guest) (w *Workspace, err error) {
 // Release gives a workspace back.
 func (w *Workspace) Release() {
 	w.guest = nil
+	w.room.keep()
 	w.busy.Store(false)
 	workspaces.nearby.Put(w)
 }
@@ -185,7 +188,11 @@ func serve(w *Workspace, reason int32) {
 		return
 	}
 	pages := w.size / wasm.PageSize
-	w.guest.Host.Resize(int(pages+uint64(uint32(w.args[0]))) * wasm.PageSize)
+	size := int(pages+uint64(uint32(w.args[0]))) * wasm.PageSize
+	if size-w.firstSize > smallGrowth {
+		w.room.free()
+	}
+	w.guest.Host.Resize(size)
 	w.args[0] = pages + meter.BasePages
 	w.noteSize()
 }

@@ -102,6 +102,16 @@ func (h *Host) ModulesInUse() (hashes []modules.Hash) {
 	return hashes
 }
 
+// UserOf returns the address of a service that runs a module, or "".
+func (h *Host) UserOf(hash modules.Hash) string {
+	for s := range h.services {
+		if !s.deleted && s.module == hash {
+			return h.rows[s.id].Address
+		}
+	}
+	return ""
+}
+
 func (h *Host) describeModules() *control.ModuleLoad {
 	return h.modules.Describe(func(yield func(modules.Hash, bool) bool) {
 		for s := range h.services {

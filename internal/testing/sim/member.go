@@ -25,15 +25,16 @@ import (
 
 // A member is the machine of one replica. It outlasts the replica's lives.
 type member struct {
-	s        *simulation
-	group    *group
-	id       grid.NodeID
-	disk     *simdisk.Disk
-	hardware simworld.Hardware
-	tuning   replica.Tuning
-	backup   *simdisk.Image // an old copy of the disk
-	compiled moduleCache
-	onCached func(hash [32]byte) // for a scenario that watches what it opens
+	s             *simulation
+	group         *group
+	id            grid.NodeID
+	disk          *simdisk.Disk
+	hardware      simworld.Hardware
+	tuning        replica.Tuning
+	backup        *simdisk.Image // an old copy of the disk
+	compiled      moduleCache
+	onCached      func(hash [32]byte) // for a scenario that watches what it opens
+	compilerFails bool
 
 	installed, backedUp installation   // on the disk, and on the backup
 	agent               *upgrade.Agent // of its last life

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 type moduleCache map[[sha256.Size]byte][]byte
 
 func (m *member) compile(code []byte) (sandbox.Program, error) {
+	if m.compilerFails {
+		return nil, errors.New("the compiler has been killed")
+	}
 	if m.compiled == nil {
 		m.compiled = moduleCache{}
 	}

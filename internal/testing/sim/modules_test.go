@@ -105,3 +105,24 @@ func TestAModuleMayBeDroppedByAnEntryThatIsNotYetCommitted(t *testing.T) {
 		s.move(services[0], 1)
 	})
 }
+
+// S4101
+func TestACompilerThatFailsStopsNoReplicaAndIsTriedAgain(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 0), s.groups[0]
+		for _, m := range g.members {
+			m.compilerFails = true
+		}
+		s.upgrade(services[0])
+		for range 10 {
+			s.pass(200 * time.Millisecond)
+			s.writeThrough(s.gateways[0], services[1])
+		}
+		s.expect(s.operator.pending() != "", "the scenario has missed its case")
+		for _, m := range g.members {
+			s.expect(m.stop.Load() == nil, "%v has stopped", m)
+			m.compilerFails = false
+		}
+		s.await(waitLimit, s.operator.pending)
+	})
+}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -365,5 +367,38 @@ func TestQueriesCountTowardAQuotaAndAreRefusedBeforeCalls(t *testing.T) {
 		for _, c := range calls {
 			s.expect(s.outcomeOf(c).status == grid.Replied && c.attempts == 1, "a call has taken %d attempts", c.attempts)
 		}
+	})
+}
+
+// A starveling is refused memory in a query, as long as the test has refusals left.
+type starveling struct {
+	sandbox.Program
+	refusals *int
+	trouble  error
+}
+
+func (p *starveling) Trouble() error { return p.trouble }
+
+func (p *starveling) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
+	if m.Kind == sandbox.KindQuery && *p.refusals > 0 {
+		*p.refusals, p.trouble = *p.refusals-1, errors.New("no memory")
+	}
+	if p.trouble != nil {
+		return fuel, p.trouble
+	}
+	return p.Program.Run(h, m, fuel)
+}
+
+// S4102
+func TestAQueryThatIsRefusedMemoryIsUnavailableOrAnsweredElsewhere(t *testing.T) {
+	scenario(t, calm(1, 3), func(s *simulation) {
+		refusals := math.MaxInt
+		s.wrap = func(p sandbox.Program) sandbox.Program { return &starveling{Program: p, refusals: &refusals} }
+		c := s.deployOn(0)[0]
+		r := s.resultOf(s.read(s.gateways[0], c, 2*time.Second))
+		s.expect(r.Code == code.Unavailable && refusals < math.MaxInt, "the query has ended with %v: %s", r.Code, r.Body)
+		s.writeThrough(s.gateways[0], c)
+		refusals = 2
+		s.expectReplies(s.readMany(s.gateways[0], c, 10*time.Second)...)
 	})
 }

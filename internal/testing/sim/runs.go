@@ -28,6 +28,9 @@ func (p *retractable) Run(h sandbox.Host, message *sandbox.Message, fuel int64) 
 	return p.Program.Run(h, message, fuel)
 }
 
+// Trouble serves sandbox.TroubleOf.
+func (p *retractable) Trouble() error { return sandbox.TroubleOf(p.Program) }
+
 // Undone leaves the run's deadline to be checked, but its line and its calls never exist, and its attempt may be refused.
 // checkUndone and the audit find any effect that it has left.
 func (p *retractable) Undone() {

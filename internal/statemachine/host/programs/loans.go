@@ -43,7 +43,7 @@ func (pool *Pool) Lend(to *Loans, hash Hash, code func(Hash) []byte) (p sandbox.
 	return l.program, pool.evicted[hash], err
 }
 
-// TakeBack ends a shard's loans.
+// TakeBack ends a shard's loans. It must come before the end of the entry, which it fails if the machine has failed a handler.
 func (pool *Pool) TakeBack(from *Loans) {
 	if len(from.held) > 0 {
 		pool.mu.Lock()
@@ -54,6 +54,9 @@ func (pool *Pool) TakeBack(from *Loans) {
 
 func (pool *Pool) takeBack(from *Loans) {
 	for _, l := range from.held {
+		if err := sandbox.TroubleOf(l.program); err != nil {
+			pool.env.Fail(fmt.Errorf("running module %x: %w", l.module.hash, err)) // what its handlers have ended in must not count
+		}
 		pool.lent -= l.pinned
 		pool.putIdle(l)
 	}
