@@ -131,13 +131,13 @@ func validate(code []byte) (err error) {
 	}()
 	stop := experimental.FunctionListenerFactoryFunc(func(api.FunctionDefinition) experimental.FunctionListener { panic(errValid) })
 	ctx := experimental.WithFunctionListenerFactory(context.Background(), stop)
-	_, err = newRuntime(ctx, wazero.NewRuntimeConfigInterpreter().WithDebugInfoEnabled(false)).CompileModule(ctx, code)
+	_, err = wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfigInterpreter().WithDebugInfoEnabled(false)).CompileModule(ctx, code)
 	return err
 }
 
 var firstRuntime sync.Once
 
-// newRuntime makes a process's first runtime alone, because wazero then stores its version in a global that has no lock.
+// newRuntime makes a process's first runtime with a compiler alone, because that stores wazero's version in a global that has no lock.
 func newRuntime(ctx context.Context, config wazero.RuntimeConfig) (r wazero.Runtime) {
 	create := func() { r = wazero.NewRuntimeWithConfig(ctx, config) }
 	if firstRuntime.Do(create); r == nil {
