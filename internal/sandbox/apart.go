@@ -34,12 +34,12 @@ func (e *Engine) LoadApart(ctx context.Context, code []byte) (Program, error) {
 }
 
 func (e *Engine) loadWithin(ctx context.Context, a allowance, code []byte) (Program, error) {
-	c, err := e.compiledFor(code, func(hash [sha256.Size]byte, code []byte) (*compiled, error) {
-		child, err := e.startChild(ctx, order{allowance: a}, code)
-		if err != nil {
-			return nil, err
-		}
-		return e.takeBuild(child, hash)
+	c, err := e.compiledFor(code, func(hash [sha256.Size]byte, code []byte) (built *compiled, err error) {
+		err = e.inChild(ctx, order{allowance: a}, code, func(c *child) (err error) {
+			built, err = e.takeBuild(c, hash)
+			return err
+		})
+		return built, err
 	})
 	if err != nil {
 		return nil, err
@@ -98,11 +98,7 @@ func (e *Engine) checkWithin(a allowance, code []byte, maxMachineCode int) error
 		if known {
 			return nil, nil
 		}
-		child, err := e.startChild(context.Background(), order{allowance: a, Check: true, MaxMachineCode: maxMachineCode}, code)
-		if err == nil {
-			err = child.verdict()
-		}
-		if err != nil {
+		if err := e.inChild(context.Background(), order{allowance: a, Check: true, MaxMachineCode: maxMachineCode}, code, (*child).verdict); err != nil {
 			return nil, err
 		}
 		e.mu.Lock()

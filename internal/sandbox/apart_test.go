@@ -154,6 +154,25 @@ func TestOnlyWhatEveryMachineRefusesIsAnInvalidModule(t *testing.T) {
 	}
 }
 
+func TestAChildThatStarvesIsBegunAgainWithItsParentsPriority(t *testing.T) {
+	code, _ := probeCode()
+	e, _ := NewEngine("")
+	demoted, verdicts := 0, []error(nil)
+	e.patience, e.Demote = time.Second, func(pid int) {
+		demoted++
+		syscall.Kill(pid, syscall.SIGSTOP)
+		time.Sleep(3 * time.Second) // which is the starving itself
+		syscall.Kill(pid, syscall.SIGCONT)
+	}
+	err := e.inChild(t.Context(), order{allowance: allowance{1 << 40, time.Hour, time.Hour}, Check: true, MaxMachineCode: 1 << 30}, code, func(c *child) error {
+		verdicts = append(verdicts, c.verdict())
+		return verdicts[len(verdicts)-1]
+	})
+	if err != nil || demoted != 1 || !slices.Equal(verdicts, []error{errStarved, nil}) {
+		t.Errorf("got %v after %v, with %d children demoted", err, verdicts, demoted)
+	}
+}
+
 // holding keeps so many operands across so many branches. wazero's memory grows with their product.
 func holding(operands, branches int) []byte {
 	var body Code

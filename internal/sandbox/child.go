@@ -32,14 +32,27 @@ type order struct {
 	// Check asks for a verdict: see CheckApart. Otherwise the child builds the module for its parent.
 	Check          bool
 	MaxMachineCode int
+	// A child that has been demoted gives up if it starves, once this much time has passed since it began. Others have no Patience.
+	Patience time.Duration
+	Began    time.Time
 }
 
 const (
 	orderVariable = "MERIDIAN_COMPILE"
 	exitInvalid   = 3
 	exitBloated   = 4
+	exitStarved   = 5
 	watchEvery    = 10 * time.Millisecond
 )
+
+// On a machine with no time to spare, a demoted child could outlast the minute that a deploy or a move waits for it. So one that
+// has had less than an eighth of a core for this long is begun again with its parent's priority.
+const (
+	childPatience = 15 * time.Second
+	starvedShare  = 8
+)
+
+var errStarved = errors.New("the compiler gets too little time")
 
 // This is here, and not in a main function, so that any program that can start a child can also be one.
 func init() {
@@ -59,14 +72,32 @@ type child struct {
 	said   bytes.Buffer
 }
 
-func (e *Engine) startChild(ctx context.Context, o order, code []byte) (_ *child, err error) {
+// inChild has an order carried out. take must end with the child's end.
+func (e *Engine) inChild(ctx context.Context, o order, code []byte, take func(*child) error) error {
+	if o.Cache, o.Began = e.cache.dir, time.Now(); e.Demote != nil {
+		o.Patience = e.patience
+	}
+	for ; ; o.Patience = 0 {
+		c, err := startChild(ctx, o, code)
+		if err != nil {
+			return err
+		}
+		if o.Patience > 0 {
+			e.Demote(c.Process.Pid)
+		}
+		if err := take(c); err != errStarved {
+			return err
+		}
+	}
+}
+
+func startChild(ctx context.Context, o order, code []byte) (_ *child, err error) {
 	self := "/proc/self/exe" // which is still this build if its file has been replaced
 	if runtime.GOOS != "linux" {
 		if self, err = os.Executable(); err != nil {
 			return nil, err
 		}
 	}
-	o.Cache = e.cache.dir
 	text, _ := json.Marshal(o) // this type always encodes
 	c := &child{Cmd: exec.CommandContext(ctx, self)}
 	c.Args, c.Stdin, c.Stderr = []string{"meridian-compile"}, bytes.NewReader(code), &c.said
@@ -78,9 +109,6 @@ func (e *Engine) startChild(ctx context.Context, o order, code []byte) (_ *child
 	if err != nil {
 		return nil, fmt.Errorf("starting the compiler: %w", err)
 	}
-	if e.Demote != nil {
-		e.Demote(c.Process.Pid)
-	}
 	return c, nil
 }
 
@@ -91,6 +119,8 @@ func (c *child) verdict() error {
 	switch {
 	case err == nil:
 		return nil
+	case c.ProcessState.ExitCode() == exitStarved:
+		return errStarved
 	case c.ProcessState.ExitCode() == exitInvalid:
 		return invalid(errors.New(strings.TrimPrefix(line, ErrInvalidModule.Error()+": ")))
 	case c.ProcessState.ExitCode() == exitBloated:
@@ -103,6 +133,8 @@ func (c *child) verdict() error {
 func (o order) end(err error) {
 	if err == nil {
 		os.Exit(0)
+	} else if err == errStarved {
+		os.Exit(exitStarved)
 	} else if o.Check {
 		err = refusal(err)
 	}
@@ -128,15 +160,18 @@ func (o order) serve() error {
 	return e.serveBuild(code, os.Stdout)
 }
 
-// watch returns when the process has used more than it may, or its parent has gone.
-func (a allowance) watch(parent int) error {
+// watch returns when the process has used more than it may, or starves, or its parent has gone.
+func (o order) watch(parent int) error {
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	for ; os.Getppid() == parent; time.Sleep(watchEvery) {
-		if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > a.Bytes {
-			return compilerError{fmt.Errorf("it takes more than %d MiB to compile", a.Bytes>>20)}
+		if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > o.Bytes {
+			return compilerError{fmt.Errorf("it takes more than %d MiB to compile", o.Bytes>>20)}
 		}
-		if processorTime() > a.Total {
-			return compilerError{fmt.Errorf("it takes more than %v to compile", a.Total)}
+		if processorTime() > o.Total {
+			return compilerError{fmt.Errorf("it takes more than %v to compile", o.Total)}
+		}
+		if waited := time.Since(o.Began); o.Patience > 0 && waited > o.Patience && starvedShare*processorTime() < waited {
+			return errStarved
 		}
 	}
 	return errors.New("nobody waits for the compiler")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"time"
 	"weak"
 
 	"golang.org/x/sync/singleflight"
@@ -25,6 +26,7 @@ type Engine struct {
 	cache                        cache
 	opening, compiling, checking singleflight.Group
 	compile                      compiler
+	patience                     time.Duration                      // of a child that has been demoted
 	initialise                   func(*compiled) (*instance, error) // a module's first instance
 
 	mu       sync.Mutex
@@ -52,6 +54,7 @@ func NewEngine(cacheDir string) (_ *Engine, err error) {
 		cache:      cache{dir: cacheDir, waitLimit: cacheTimeout},
 		compile:    bestCompiler(),
 		initialise: newInstance,
+		patience:   childPatience,
 		modules:    map[[sha256.Size]byte]weak.Pointer[compiled]{},
 		accepted:   map[[sha256.Size]byte]bool{},
 	}, err
