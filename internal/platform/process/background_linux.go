@@ -41,18 +41,21 @@ func runInSpareTime() {
 }
 
 // GiveWay has this whole process leave the CPUs to any other that wants them, but for a tenth of a share.
-func GiveWay() { giveWay(os.Getpid()) }
+func GiveWay() { giveWay(os.Getpid(), backgroundSlice) }
+
+// childSlice is short, since a node that has had its share waits for the end of it.
+const childSlice = 500 * time.Microsecond
 
 // Demote is GiveWay for a child process (journal/compiling-apart.md). It is also the first to end if the machine runs out of memory.
 func Demote(pid int) {
-	giveWay(pid)
+	giveWay(pid, childSlice)
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0) // it is only a hint
 }
 
-func giveWay(pid int) {
+func giveWay(pid int, slice time.Duration) {
 	lower := func(thread int) {
 		if attr, err := unix.SchedGetAttr(thread, 0); err == nil && (attr.Policy == unix.SCHED_NORMAL || attr.Policy == unix.SCHED_BATCH) {
-			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(backgroundSlice), max(attr.Nice, spareNice)
+			attr.Policy, attr.Runtime, attr.Nice = unix.SCHED_BATCH, uint64(slice), max(attr.Nice, spareNice)
 			_ = unix.SchedSetAttr(thread, attr, 0) // it is only a hint
 		}
 	}
