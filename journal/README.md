@@ -130,6 +130,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [cheaper-metering](cheaper-metering.md): halving a handler's time without a second copy of its code, and laying machine code out anew.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 - [own-back-end](own-back-end.md): a compiler of our own, which halves a handler: why it was taken out, and the check of its code that brought it back.
+- [compiling-apart](compiling-apart.md): a child with a low priority compiles, and modules are sent one at a time.
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [cold-modules](cold-modules.md): where that cost lies, and what layout, prefetching, the order of turns and longer entries each took off it.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.

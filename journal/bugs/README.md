@@ -17,6 +17,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## A result depended on the machine, the build or a trial run
 
+- [S4123](S4123-a-stored-module-became-invalid.md): a module that an earlier release had stored became invalid.
 - [L2500](L2500-a-service-was-weighed-before-it-was-saved.md): a leaving service was weighed before its records were written, and a replica diverged.
 - [miscompiles](../miscompiles.md): the engine compiled ordinary code wrongly, and all replicas agreed on the result.
 - [a-wrong-build](../a-wrong-build.md): a group whose replicas all computed other results than their log records.
@@ -371,6 +372,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Work was not charged at its real cost
 
+- [S4100](S4100-compiling-stopped-a-moves-destination.md): compiling a moved service's code stopped its destination.
 - [L3](L3-native-stack-overflow.md): one call to a small module panicked every replica.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
@@ -396,6 +398,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## A queue or a table had no bound
 
+- [S4101](S4101-a-small-module-took-all-of-wazeros-memory.md): a small module took all the memory of replicas that use wazero.
+- [S4102](S4102-one-query-ended-every-replica.md): one query ended every replica that was short of memory.
 - [S2750](S2750-a-long-replay-wrote-no-checkpoint.md): a long replay after a start wrote no checkpoint, and took memory without bound.
 - [S10](S10-modules-were-never-freed.md): modules were never freed.
 - [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
