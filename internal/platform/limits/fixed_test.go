@@ -19,7 +19,7 @@ var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
-	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs sessions.Deferred tickets.storedAhead modules.partBytes
+	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs consensus.foundingTerm sessions.Deferred tickets.storedAhead modules.partBytes
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
 		host.shed mailbox.SpilledCall mailbox.SpilledOutcome clocks.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations consensus.need consensus.noteWord host.onStandstill host.maxFactor host.recordKinds moves.View moves.Advance replica.link replica.onLost replica.due replica.gatherObservations
@@ -43,7 +43,7 @@ var fixed = map[string]string{
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes scheduler.RingQueues scheduler.maxLead registry.maxAudience registry.maxOrigins registry.maxUserKeys registry.maxUserKeyBytes registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
 	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.recordBytes instances.hotPlaces instances.tries
-		instances.leftAt instances.nameAt host.drawPeriod host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
+		instances.exceptionsFollow instances.keptModules instances.leftAt instances.nameAt host.drawPeriod host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
 	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
 		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
 	"topics': a layout, a price, or a weight":                      `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes`,

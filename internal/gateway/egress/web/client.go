@@ -165,8 +165,9 @@ func endsWell(written <-chan error) bool {
 	}
 }
 
+// newRequest never says "Connection: close", at which a server that answers first may hang up on the body.
 func newRequest(a *egress.Attempt) *http.Request {
-	r := &http.Request{Method: a.Method, URL: a.Target, Header: make(http.Header, len(a.Headers)), ContentLength: int64(len(a.Body)), Close: a.AtMostOnce}
+	r := &http.Request{Method: a.Method, URL: a.Target, Header: make(http.Header, len(a.Headers)), ContentLength: int64(len(a.Body))}
 	for _, h := range a.Headers {
 		r.Header.Add(h.Name, h.Value)
 	}

@@ -193,3 +193,12 @@ func TestAPackedResponseToARequestWithASecretIsWithheld(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestNoRequestAsksItsServerToHangUp(t *testing.T) {
+	client, base := serve(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Close) })
+	a := attempt(t, base)
+	a.AtMostOnce = true
+	if r := client.exchange(a); string(r.Body) != "false" {
+		t.Errorf("got %q, and the failure %q", r.Body, r.Failure)
+	}
+}
