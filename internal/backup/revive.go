@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -133,7 +134,9 @@ func (s Service) Send(ctx context.Context, module []byte, send func(page []byte)
 		estate = host.EstateOfImport(module)
 	}
 	flush := func(kind host.PageKind) (err error) {
-		if len(pages[kind]) > 0 {
+		if size := len(host.PageFor(math.MaxUint32, nil)) + len(pages[kind]); size > grid.MaxPageBytes { // so that a dry run finds it
+			err = fmt.Errorf("a record needs a page of %d bytes, and the most is %d", size, grid.MaxPageBytes)
+		} else if len(pages[kind]) > 0 {
 			err = send(pages[kind])
 		}
 		pages[kind] = nil

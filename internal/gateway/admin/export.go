@@ -191,9 +191,6 @@ func sendPairs(out *connect.ServerStream[apiv1.ExportResponse], pairs []byte, su
 	return sum, err
 }
 
-// maxImportPageBytes has room for the largest pair, which is alone in its page.
-const maxImportPageBytes = grid.MaxBodyBytes + 1<<10
-
 // Import writes through the service's own mailbox, so what it writes is replicated and moves like any state.
 func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequest]) (*connect.Response[apiv1.ImportResponse], error) {
 	in := r.Msg
@@ -204,8 +201,8 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		return nil, invalid("%q is an instance: import into its class's partitions", in.Address)
 	case in.Revival && !Caller(ctx).Role.Allows(token.Operate):
 		return nil, errorf(connect.CodePermissionDenied, "only an operator may revive a service")
-	case len(in.Page) > maxImportPageBytes:
-		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
+	case len(in.Page) > grid.MaxPageBytes:
+		return nil, invalid("a page has at most %d bytes", grid.MaxPageBytes)
 	case len(in.Page) > 0 && in.Digest != nil: // no one error would be true of both
 		return nil, invalid("send the digest in a request of its own, after the pages")
 	}

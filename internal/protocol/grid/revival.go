@@ -8,6 +8,10 @@ const (
 	MethodResume = "$resume"
 )
 
+// MaxPageBytes bounds a page of an import or a revival. The largest record is alone in its page. It is a request to the outside,
+// or its response, which has a head beside a whole body.
+const MaxPageBytes = MaxBodyBytes + 64<<10
+
 // The states of a revival, in order.
 const (
 	RevivalLoading = "loading"

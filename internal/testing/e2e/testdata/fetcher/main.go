@@ -24,6 +24,8 @@ func request(body []byte) (r sdk.Request) {
 		switch word {
 		case "once":
 			r.AtMostOnce = true
+		case "large":
+			r.Body = append(r.Body, make([]byte, 1<<20-len(r.Body))...)
 		case "quick":
 			r.Timeout = 1e9
 		case "secret":
@@ -51,8 +53,7 @@ func waited(c *sdk.Context, o sdk.Outcome) error {
 
 // start replies at once. list has a line for each of its outcomes.
 func start(c *sdk.Context, body []byte) ([]byte, error) {
-	r := request(body)
-	return nil, c.Fetch(r, "started", r.Body)
+	return nil, c.Fetch(request(body), "started", []byte(strings.Fields(string(body))[0]))
 }
 
 func started(c *sdk.Context, o sdk.Outcome) error {
