@@ -32,6 +32,8 @@ type forwarder struct {
 	successor   atomic.Pointer[url.URL] // nil until Forward
 	uplinks     sync.Map                // *bearer → *uplink
 	connections atomic.Int64            // that are open, without pipelines
+	patience    context.Context         // ends when open calls are to end as timed out
+	giveUp      context.CancelFunc
 }
 
 // toSuccessor checks no certificate: it connects only to the socket that this process holds open.
@@ -39,7 +41,7 @@ var toSuccessor = &http.Transport{DisableKeepAlives: true, DisableCompression: t
 
 // Forward is Shutdown for a gateway whose listening socket another process now serves. Serve must have returned. Open calls
 // are sent again through that process, under the identities that they have. Pipelines are closed, since their clients resend.
-// Forward returns when the last connection has ended, or ctx has.
+// Forward returns when the last connection has ended. If ctx ends first, the calls that are still open time out.
 func (g *Gateway) Forward(ctx context.Context, socket net.Addr) error {
 	successor := &url.URL{Scheme: "http", Host: socket.String()}
 	if g.cfg.TLS != nil {
@@ -52,11 +54,18 @@ func (g *Gateway) Forward(ctx context.Context, socket net.Addr) error {
 	defer cancel()
 	for began := time.Now(); g.forwarder.connections.Load() > 0 && time.Since(began) < idleGrace && process.Sleep(ctx, forwardPoll); {
 	}
-	return g.Shutdown(ctx)
+	closing, closeAll := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeAll()
+	defer context.AfterFunc(ctx, func() {
+		g.forwarder.giveUp()
+		time.AfterFunc(farewellTimeout, closeAll) // those answers have yet to be written
+	})()
+	return g.Shutdown(closing)
 }
 
 // attach puts the forwarder in front of a server's handler. It needs a context that ends when it begins to forward.
 func (f *forwarder) attach(serving context.Context, server *http.Server) {
+	f.patience, f.giveUp = context.WithCancel(context.Background())
 	own, follow := server.Handler, server.ConnState
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch follow(conn, state); state {

@@ -22,6 +22,9 @@ import (
 // resend gets, from the successor, the outcome of a call that the router has given back. While an earlier attempt may run,
 // a refusal says nothing of the call, and is never passed on.
 func (g *Gateway) resend(ctx context.Context, b *bearer, c *pipeline.Call, until time.Time, mayRun bool) router.Outcome {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.forwarder.patience, cancel)()
 	for pause := forwardPoll; ; pause = min(2*pause, time.Second/2) {
 		c.Timeout = uint64(max(1, time.Until(until).Milliseconds()))
 		o := g.uplinkOf(b).call(ctx, c)

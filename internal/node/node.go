@@ -61,6 +61,9 @@ type node struct {
 	peers               net.Listener
 	forward             func(context.Context) // ends the connections of a gateway whose sockets another process serves
 	standInLingers      atomic.Bool           // it has been relieved, and still has connections, which would not survive another exec
+	endingForwarding    sync.Once
+	lingering           context.Context // ends when a stand-in is to keep those no longer
+	stopLingering       context.CancelFunc
 }
 
 // A life is a world, and what it delivers to.
@@ -83,6 +86,8 @@ const stopTimeout = 20 * time.Second
 func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) error {
 	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String()), programs: program.OpenStore(folder)}
 	n.inherited, n.handover.Files = program.Inherit(), map[string]*os.File{}
+	n.lingering, n.stopLingering = context.WithCancel(context.WithoutCancel(ctx))
+	defer n.stopLingering()
 	if n.inherited.Switched {
 		logStep(n.log, "started")
 	}
@@ -94,7 +99,7 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	if next, is := errors.AsType[*successor](err); is {
 		return n.succeed(ctx, next)
 	} else if errors.Is(err, errHandBack) {
-		return n.handBack(ctx)
+		return n.handBack()
 	}
 	return err
 }

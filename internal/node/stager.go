@@ -35,7 +35,10 @@ type staging struct {
 	err     error // once it has ended
 }
 
-var errWorking = errors.New("it is still checking the programs")
+var (
+	errWorking         = errors.New("it is still checking the programs")
+	errStillForwarding = fmt.Errorf("it still has calls from before the last rollout, which time out in %v. If they don't, restart it", lastCallsTime)
+)
 
 func (s *staging) result() error {
 	select {
@@ -64,15 +67,13 @@ func (s *stager) answer(ctx context.Context, instruction *apiv1.SignedStaging) *
 	case a.Order != 0:
 		a.State, a.Detail = apiv1.NodeRollout_STATE_WORKING, "it has yet to switch"
 	case instruction == nil:
-	case a.StandingIn || n.standInLingers.Load():
-		a.State, a.Detail = apiv1.NodeRollout_STATE_WORKING, "it still has calls from before the last rollout"
 	default:
 		a.State, err = apiv1.NodeRollout_STATE_REHEARSED, s.obey(ctx, instruction)
 	}
 	switch {
 	case err == nil:
 		return a
-	case errors.Is(err, errWorking):
+	case errors.Is(err, errWorking) || errors.Is(err, errStillForwarding):
 		a.State = apiv1.NodeRollout_STATE_WORKING
 	case errors.Is(err, program.ErrMissing):
 		a.State = apiv1.NodeRollout_STATE_MISSING
@@ -109,6 +110,9 @@ func (s *stager) obey(ctx context.Context, signed *apiv1.SignedStaging) error {
 		return errors.New("the instruction names no program")
 	}
 	switch {
+	case s.node.standsIn() || s.node.standInLingers.Load():
+		s.node.endForwarding()
+		return errStillForwarding
 	case wanted.Reserve:
 		return s.node.upgrader.reserve()
 	case s.last == nil:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,12 +89,16 @@ func (n *node) succeed(ctx context.Context, next *successor) error {
 const (
 	standInStop     = 's' // as on SIGTERM
 	standInHandBack = 'h' // it leaves the network, and answers with the same byte
+	// Either end may write this one, to the end that forwards: the next rollout waits for its connections.
+	forwardNoLonger = 'e'
 )
 
 const (
 	handBackTimeout = 2 * time.Second
 	// leastStandIn keeps the second change of hands out of the time for which calls wait for the groups.
 	leastStandIn = 3 * time.Second
+	// lastCallsTime is how long calls from before one rollout may hold up the next. A long poll may last for an hour.
+	lastCallsTime = 30 * time.Second
 )
 
 var errHandBack = errors.New("handing the gateway back to its own process")
@@ -130,7 +135,14 @@ func (n *node) forwardToStandIn(ctx context.Context, path string) error {
 	}()
 	defer context.AfterFunc(ctx, func() { ours.Write([]byte{standInStop}) })()
 	began := time.Now()
-	n.forward(alive)
+	forwarding, stop := context.WithCancel(alive)
+	defer stop()
+	go func() {
+		if awaitWord(ours, forwardNoLonger) {
+			time.AfterFunc(lastCallsTime, stop)
+		}
+	}()
+	n.forward(forwarding)
 	if process.Sleep(alive, leastStandIn-time.Since(began)); ctx.Err() != nil {
 		<-alive.Done()
 	}
@@ -147,7 +159,7 @@ func (n *node) relieveStandIn() {
 	hung := time.AfterFunc(handBackTimeout, func() { child.Kill() })
 	defer hung.Stop()
 	if _, err := link.Write([]byte{standInHandBack}); err == nil {
-		link.Read(make([]byte, 1)) // an error means that it has ended
+		awaitWord(link, standInHandBack)
 	}
 	n.standInLingers.Store(true)
 	go func() {
@@ -155,6 +167,23 @@ func (n *node) relieveStandIn() {
 		n.standInLingers.Store(false)
 		link.Close()
 	}()
+}
+
+// awaitWord reports false if the other process ends first.
+func awaitWord(link *os.File, wanted byte) bool {
+	for word := make([]byte, 1); word[0] != wanted; {
+		if _, err := link.Read(word); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// endForwarding has the other process of this gateway end the calls that it still has, after lastCallsTime.
+func (n *node) endForwarding() {
+	n.endingForwarding.Do(func() {
+		cmp.Or(n.inherited.Files[program.FileOwner], n.inherited.Files[program.FileStandIn]).Write([]byte{forwardNoLonger}) // or it has ended
+	})
 }
 
 // obeyOwner runs in a stand-in.
@@ -169,15 +198,17 @@ func (n *node) obeyOwner(stop func(error)) {
 			stop(nil)
 		case standInHandBack:
 			stop(errHandBack)
+		case forwardNoLonger:
+			time.AfterFunc(lastCallsTime, n.stopLingering)
 		}
 	}
 }
 
 // handBack ends a stand-in that has left the network.
-func (n *node) handBack(ctx context.Context) error {
+func (n *node) handBack() error {
 	_, err := n.inherited.Files[program.FileOwner].Write([]byte{standInHandBack})
 	if n.forward != nil {
-		n.forward(context.WithoutCancel(ctx)) // the owner gives the calls their time when it stops
+		n.forward(n.lingering) // the owner gives the calls their time when it stops
 	}
 	return err
 }
