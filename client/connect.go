@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
@@ -283,6 +284,11 @@ func inDoubt(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		if hasCode(err, outcome.Unauthenticated) { // it could not be renewed
 			return response, err
+		}
+		if message, is := request.Any().(proto.Message); is && !connect.IsWireError(err) {
+			if _, err := proto.Marshal(message); err != nil { // so it was never sent
+				return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("nothing was sent, since all text must be in UTF-8: %w", err))
+			}
 		}
 		if !connect.IsWireError(err) || failure.Code() == connect.CodeCanceled { // a gateway cancels what it serves as it stops
 			return nil, connect.NewError(connect.CodeUnavailable, cmp.Or(failure.Unwrap(), err))
