@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +19,6 @@ import (
 	"meridian/internal/node/provision"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica/formats"
 )
 
 // binaryFile is the grid's own copy of the program, which outlasts the one that `go run` deletes.
@@ -321,27 +318,6 @@ func (n *Node) prepare(ports *claims) error {
 	}
 	config.Tuning, config.Public = tuning, public
 	return topology.WriteJSON(n.folder.Path(topology.ConfigFile), config)
-}
-
-func (n *Node) found() error {
-	if _, err := os.Stat(n.folder.Path(topology.FounderFile)); err != nil {
-		return nil
-	}
-	// A founding marks the log last, and makes no state. With either this replica may have run, and its folder is
-	// from a backup, or has been made again.
-	marks, _ := formats.Marked(filepath.Join(n.data, "log"))
-	if _, err := os.Stat(filepath.Join(n.data, "state")); err == nil || len(marks) > 0 {
-		return nil
-	}
-	// Anything else on its disk is from a founding that was interrupted.
-	if err := n.grid.plan.SetDataAside(n.ID); err != nil {
-		return err
-	}
-	args := append(n.command(), "--init")
-	if output, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("founding node %v: %w\n%s", n.ID, err, output)
-	}
-	return nil
 }
 
 // assignCPUs gives each replica its own, if there are enough for all, or for all but the registry's, which do little.
