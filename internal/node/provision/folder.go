@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"path/filepath"
 	"slices"
@@ -36,7 +37,7 @@ func (p *Plan) writeFolder(m topology.Member, with ...string) error {
 	if err := writeFiles(string(folder), files); err != nil {
 		return err
 	}
-	if err := p.writeReplacements(folder); err != nil {
+	if err := p.writePeers(folder, &config.Grid); err != nil {
 		return err
 	}
 	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
@@ -67,7 +68,7 @@ func (p *Plan) Config(m topology.Member) *topology.Config {
 	listenHost := cmp.Or(p.ListenHost, host)
 	c := &topology.Config{
 		Format: topology.ConfigFormat, Node: m.Node, Listen: address(listenHost, port),
-		Cache: cmp.Or(p.Cache, "cache"), FaultSwitch: p.FaultSwitch, Tuning: p.Tuning, Grid: p.Grid,
+		Cache: cmp.Or(p.Cache, "cache"), FaultSwitch: p.FaultSwitch, Tuning: p.Tuning, Grid: p.gridOf(m),
 		Zone: p.ZoneOf(m), LeaderZone: p.LeaderZone,
 	}
 	if m.Node.Group == grid.Gateways {
@@ -82,6 +83,21 @@ func (p *Plan) Config(m topology.Member) *topology.Config {
 		c.Data = filepath.Join(p.Data, topology.FolderName(m.ID()))
 	}
 	return c
+}
+
+// gridOf leaves out the groups of other sizes that were added later, unless one is the member's own. A host may still start its
+// nodes with a program that can't read those sizes, and that must get as far as starting the grid's. The list of peers has these groups.
+func (p *Plan) gridOf(m topology.Member) topology.Topology {
+	t := p.Grid
+	t.Members, t.OtherSizes = slices.Clone(t.Members), maps.Clone(t.OtherSizes)
+	groups := t.Groups()
+	for _, group := range groups[min(t.FirstGroups, len(groups)):] {
+		if group != m.Node.Group && t.Size(group) != t.DefaultSize {
+			delete(t.OtherSizes, group)
+			t.Members = slices.DeleteFunc(t.Members, func(other topology.Member) bool { return other.Node.Group == group })
+		}
+	}
+	return t
 }
 
 // publicPort depends on a gateway's index alone, so that a replacement on the same host keeps its URL.

@@ -206,3 +206,34 @@ func TestANewGridKeepsNoStateOfAnInterruptedRestore(t *testing.T) {
 		t.Errorf("%d folders were set aside, with %d states", aside(topology.ConfigFile), aside(topology.RestoredFolder))
 	}
 }
+
+// P4321.
+func TestAGroupOfAnotherSizeIsInNoOtherNodesConfiguration(t *testing.T) {
+	plan, err := Create(t.TempDir(), example())
+	if err != nil {
+		t.Fatal(err)
+	}
+	added, err := plan.AddGroupOf(5, []string{"e", "f", "g", "h", "i"}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for group, keeps := range map[grid.GroupID]bool{0: false, added: true} {
+		m, err := plan.Replace(grid.NodeID{Group: group}, fmt.Sprint("spare", group), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		folder, peers := plan.Folder(m.ID()), map[topology.Name]topology.Member{}
+		config, err := folder.Config()
+		if err != nil || topology.ReadSealed(folder.Path(topology.PeersFile), &peers) != nil {
+			t.Fatal(err)
+		}
+		if (len(config.Grid.OtherSizes) > 0) != keeps {
+			t.Errorf("node %v has the sizes %v", m.ID(), config.Grid.OtherSizes)
+		}
+		for _, peer := range plan.Grid.Group(added) {
+			if _, configured := config.Grid.Find(peer.ID()); !configured && peers[peer.Node].Address != peer.Address {
+				t.Errorf("node %v can't find %v", m.ID(), peer.ID())
+			}
+		}
+	}
+}

@@ -17,18 +17,21 @@ func SignRetirement(dir string, q *apiv1.RetireGroupRequest) (*apiv1.RetireGroup
 	return q, err
 }
 
-// writeReplacements gives a new node the signatures of all replacements so far, so that its peers will believe it about them.
-func (p *Plan) writeReplacements(folder topology.Folder) (err error) {
-	signed := map[topology.Name]topology.Member{}
+// writePeers gives a new node the signatures of all replacements so far, so that its peers will believe it about them,
+// and the members that its configuration leaves out.
+func (p *Plan) writePeers(folder topology.Folder, configured *topology.Topology) (err error) {
+	peers := map[topology.Name]topology.Member{}
 	for _, m := range slices.Concat(p.Grid.Members, p.removals()) {
 		if m.Generation > 1 {
-			if signed[m.Node], err = p.authority.Vouch(m); err != nil {
+			if peers[m.Node], err = p.authority.Vouch(m); err != nil {
 				return err
 			}
+		} else if _, has := configured.Find(m.ID()); !has {
+			peers[m.Node] = m
 		}
 	}
-	if len(signed) == 0 {
+	if len(peers) == 0 {
 		return nil
 	}
-	return topology.WriteSealed(folder.Path(topology.PeersFile), signed)
+	return topology.WriteSealed(folder.Path(topology.PeersFile), peers)
 }
