@@ -642,6 +642,7 @@ type ReplicaStatus struct {
 	Zone             string                 `protobuf:"bytes,360,opt,name=zone,proto3" json:"zone,omitempty"`                                                     // empty if it has none, or has not answered
 	LeaderZone       string                 `protobuf:"bytes,361,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`                       // the zone that leaders prefer, by its configuration; empty likewise
 	QueriesPerSecond float64                `protobuf:"fixed64,670,opt,name=queries_per_second,json=queriesPerSecond,proto3" json:"queries_per_second,omitempty"` // that it has lately answered
+	Unreached        []uint32               `protobuf:"varint,671,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                                   // with prove_disks, the ready peers that have not answered it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -772,6 +773,13 @@ func (x *ReplicaStatus) GetQueriesPerSecond() float64 {
 		return x.QueriesPerSecond
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 // GroupLoad is what a group has done over the last few seconds.
@@ -2506,7 +2514,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
 	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
-	"\a_leader\"\x99\x03\n" +
+	"\a_leader\"\xb8\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -2528,7 +2536,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x04zone\x18\xe8\x02 \x01(\tR\x04zone\x12 \n" +
 	"\vleader_zone\x18\xe9\x02 \x01(\tR\n" +
 	"leaderZone\x12-\n" +
-	"\x12queries_per_second\x18\x9e\x05 \x01(\x01R\x10queriesPerSecond\"\xe1\x06\n" +
+	"\x12queries_per_second\x18\x9e\x05 \x01(\x01R\x10queriesPerSecond\x12\x1d\n" +
+	"\tunreached\x18\x9f\x05 \x03(\rR\tunreached\"\xe1\x06\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +

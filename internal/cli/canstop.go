@@ -21,7 +21,8 @@ func canStopCommand() *cobra.Command {
 		Use:   "can-stop [NODE...]",
 		Short: "Check that replicas can be stopped now without halting a group",
 		Long: `Can-stop exits with 0 if every group of the named replicas would keep a majority that is
-ready, and whose disks have just taken a write. Otherwise it exits with 1, and names the groups.
+ready, whose disks have just taken a write, and whose replicas reach each other.
+Otherwise it exits with 1, and names the groups.
 
 It reserves nothing. So stop one set of replicas at a time, and ask again before the next.`,
 		Example: `  until meridian can-stop 2/4 registry/0; do sleep 5; done
@@ -39,7 +40,9 @@ It reserves nothing. So stop one set of replicas at a time, and ask again before
 				return err
 			}
 			if halted := health.Halted(status.Groups, stops); len(halted) > 0 {
-				return advise(fmt.Errorf("not now: %s would be without a ready majority", groupList(halted)), `"meridian status %s" shows which replicas are not ready.`, halted[0])
+				first := status.Groups[slices.IndexFunc(status.Groups, func(g *apiv1.GroupStatus) bool { return g.Name == halted[0] })]
+				why := health.CheckSpared(first, func(r *apiv1.ReplicaStatus) bool { return stops(first, r) })
+				return advise(fmt.Errorf("not now: %s would be without a ready majority, since %w", groupList(halted), why), `"meridian status %s" shows which replicas are not ready.`, halted[0])
 			}
 			return report(r.cmd, map[string]bool{"can_stop": true}, "Yes: every group would keep a ready majority. Gateways are not checked.")
 		}),

@@ -60,7 +60,7 @@ func (k *keeper) forOperator(next http.HandlerFunc) http.HandlerFunc {
 
 // serveReady first has the disks prove that they write, if it is asked with ?disks.
 func (k *keeper) serveReady(w http.ResponseWriter, r *http.Request) {
-	switch health := k.askHealth(r.URL.Query().Has("disks")); {
+	switch health := k.askHealth(r.URL.Query()); {
 	case health.Ready:
 		fmt.Fprintln(w, "ready")
 	case health.WaitingFor != "":
@@ -70,8 +70,9 @@ func (k *keeper) serveReady(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (k *keeper) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.askHealth(false))
+// serveHealth takes ?disks too, and ?links: see control.Links.
+func (k *keeper) serveHealth(w http.ResponseWriter, r *http.Request) {
+	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.askHealth(r.URL.Query()))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

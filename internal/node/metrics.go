@@ -47,7 +47,7 @@ func (m replicaMetrics) Collect(out chan<- prometheus.Metric) {
 	s := sheet(out)
 	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Replicas()))
 	s.counter("replica_reopens_total", "Times that the replica has stopped on an error and been opened again.", m.reopens.Load())
-	if h := m.askHealth(false); s.health(h) {
+	if h := m.askHealth(nil); s.health(h) {
 		s.freeBytes(float64(h.FreeBytes))
 	} else if usage, err := disk.FS().GetDiskUsage(m.folder.Path(m.config.Data)); err == nil { // the disk may be too full for it to open
 		s.freeBytes(float64(max(int64(usage.AvailBytes), 0)))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -270,8 +271,8 @@ func (k *keeper) health() *control.Health {
 }
 
 // askHealth doesn't take the last word of a replica that has stopped answering for readiness.
-func (k *keeper) askHealth(proveDisks bool) *control.Health {
-	q := &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: proveDisks}
+func (k *keeper) askHealth(with url.Values) *control.Health {
+	q := &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: with.Has("disks"), TryLinks: with.Has("links")}
 	last := k.health()
 	if !last.Ready && last.Role != "leader" { // it may not have opened yet, and only a leader's answer says more
 		return last

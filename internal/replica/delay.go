@@ -56,6 +56,7 @@ type delays struct {
 	owed      int64 // the leader's last ping, if our answer had no round trip to a majority
 	owedTerm  uint64
 	pongs     [grid.MaxReplicas]pong
+	answered  [grid.MaxReplicas]int64 // when the last ping that each has answered was sent, also one of tryLinks
 	gaveWay   gaveWay
 	unrest    handover.Unrest
 	store     storeSpeed
@@ -189,6 +190,17 @@ func (d *delays) pingPeers(gap time.Duration) {
 		return
 	}
 	d.pingedAt = now
+	d.pingAll(now)
+}
+
+// tryLinks pings the peers for an operator, who asks again to see which have answered.
+func (d *delays) tryLinks() *control.Links {
+	now := d.world.Elapsed()
+	d.pingAll(now)
+	return &control.Links{TriedAt: int64(now), Answered: slices.Clone(d.answered[:d.replicas])}
+}
+
+func (d *delays) pingAll(now time.Duration) {
 	for i := range d.replicas {
 		if i != int(d.self.Index) {
 			d.send(i, &control.Ping{SentAt: int64(now)})
@@ -218,6 +230,9 @@ func (d *delays) reachOf(index int) (all, roomy handover.Set) {
 
 func (r *Replica) onPing(from int, ping *control.Ping) {
 	d, sentAt, now := &r.delays, time.Duration(ping.SentAt), r.world.Elapsed()
+	if ping.Answer != nil && sentAt <= now {
+		d.answered[from] = max(d.answered[from], ping.SentAt)
+	}
 	switch {
 	case ping.Answer == nil:
 		r.answerPing(from, ping.SentAt)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/gateway/health"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -158,7 +159,7 @@ func (s *Server) generationMet(replica *apiv1.Replica) uint32 {
 	return s.cfg.Generation(grid.NodeID{Group: group, Index: uint16(replica.Index)})
 }
 
-// checkSpared refuses unless the other replicas of a group are a majority of it, and ready.
+// checkSpared refuses unless the other replicas of a group are a majority of it, are ready, and reach each other.
 func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
 	group, err := grid.ParseGroup(replica.GetGroup())
 	live := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(group) && !g.Retired })
@@ -176,21 +177,25 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 	if err := s.learn(listed); err != nil {
 		return err
 	}
-	for began := time.Now(); ; {
-		// A new machine that has taken its place already, without the registry, is not the one that ends.
-		others := slices.DeleteFunc(s.replicasOf(group), func(node grid.NodeID) bool {
-			return uint32(node.Index) == replica.Index && s.generationMet(replica) != replica.Generation
-		})
-		ready := len(slices.DeleteFunc(inParallel(others, func(node grid.NodeID) bool {
+	// A new machine that has taken its place already, without the registry, is not the one that ends.
+	ends := func(index uint32) bool {
+		return index == replica.Index && s.generationMet(replica) != replica.Generation
+	}
+	observe := func() health.Observation {
+		return health.Observation{Group: &apiv1.Group{Group: uint32(group)}, Replicas: health.Whole(inParallel(s.replicasOf(group), func(node grid.NodeID) *control.Health {
+			if ends(uint32(node.Index)) {
+				return nil
+			}
 			report, _ := s.askNode(ctx, node, provenHealthQuestion, 2*glanceTimeout)
-			return report.GetHealth().GetReady()
-		}), func(ready bool) bool { return !ready }))
-		if ready >= grid.Majority(s.cfg.Sizes(group)) {
+			return report.GetHealth()
+		}), nil)}
+	}
+	for began := time.Now(); ; {
+		err := health.TryLinks(ctx, observe).CheckSpared(ends)
+		if err == nil {
 			return nil
-		}
-		if time.Since(began) > spareTimeout || !process.Sleep(ctx, electionPoll) {
-			return errorf(connect.CodeFailedPrecondition, "only %d other replicas of %s are ready, and %d must be: bring them back first",
-				ready, nameOf(group), grid.Majority(s.cfg.Sizes(group)))
+		} else if time.Since(began) > spareTimeout || !process.Sleep(ctx, electionPoll) {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
 	}
 }
@@ -217,7 +222,7 @@ func (s *Server) checkOtherGateways(ctx context.Context, index uint32, listed *a
 }
 
 // provenHealthQuestion isn't answered by a replica whose disk has begun to hang, however lately.
-var provenHealthQuestion = &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: true}
+var provenHealthQuestion = &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: true, TryLinks: true}
 
 // spareTimeout allows for an election: the machine that has just died may have been the leader.
 const spareTimeout = 3 * time.Second

@@ -81,9 +81,10 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	}
 	rollout := make(chan string, 1)
 	go func() { rollout <- s.describeRollout(ctx) }()
+	proven := r.Msg.ProveDisks && Caller(ctx).Tenant == ""
 	var learning sync.WaitGroup
 	learning.Go(func() {
-		if r.Msg.ProveDisks && Caller(ctx).Tenant == "" {
+		if proven {
 			s.learnMembers(ctx)
 		} else {
 			s.learnMembers(watching(ctx))
@@ -93,7 +94,12 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	learning.Wait()
 	refused := landscape.RefusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
-		o := s.observeBy(ctx, g, &control.Question{Kind: healthQuestion.Kind, ProveDisks: r.Msg.ProveDisks && Caller(ctx).Tenant == ""})
+		var o health.Observation
+		if proven {
+			o = health.TryLinks(ctx, func() health.Observation { return s.observeBy(ctx, g, provenHealthQuestion) })
+		} else {
+			o = s.observe(ctx, g)
+		}
 		o.At = o.At.Add(askerAhead)
 		o.AtGateway = slices.DeleteFunc(slices.Clone(refused), func(r *control.Refused) bool { return r.Owner != g.Group })
 		return o
@@ -157,6 +163,7 @@ func (s *Server) observeBy(ctx context.Context, g *apiv1.Group, question *contro
 				o.Relayed = h
 			}
 		}
+		o.Replicas = health.Whole(o.Replicas, o.Relayed)
 		if !o.MayBeElecting() || time.Since(began) >= electionTime || !process.Sleep(ctx, electionPoll) {
 			return o
 		}

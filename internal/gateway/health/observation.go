@@ -21,6 +21,18 @@ type Observation struct {
 	Relayed *control.Health
 	// AtGateway is what the gateway itself has refused of the calls to the group's services.
 	AtGateway []*control.Refused
+
+	firstTries []*control.Health // by index, the first answers with links: see TryLinks
+}
+
+// Whole adds a nil to the answers of a group's replicas for each that the asker has never met. Only the replicas are sure
+// to know the size of their group.
+func Whole(answers []*control.Health, relayed *control.Health) []*control.Health {
+	size := relayed.GetReplicas()
+	for _, h := range answers {
+		size = max(size, h.GetReplicas())
+	}
+	return append(answers, make([]*control.Health, max(0, int(min(size, grid.MaxReplicas))-len(answers)))...)
 }
 
 // HasQuorum reports whether a majority of the replicas follow a leader: by their own word or, if the gateway has
@@ -83,6 +95,7 @@ func (o Observation) describe() *apiv1.GroupStatus {
 	}
 	for i, h := range o.Replicas {
 		status.Replicas = append(status.Replicas, describeReplica(uint32(i), h))
+		status.Replicas[i].Unreached = o.unreachedBy(i)
 	}
 	if leader, index := o.directLeader(); leader != nil {
 		status.Leader = &index

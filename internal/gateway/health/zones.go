@@ -5,26 +5,7 @@ import (
 	"slices"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/protocol/grid"
 )
-
-// Halted names the groups that would lack a ready majority without some replicas, and have one of them.
-func Halted(groups []*apiv1.GroupStatus, stops func(*apiv1.GroupStatus, *apiv1.ReplicaStatus) bool) (halted []string) {
-	for _, g := range groups {
-		left, touched := 0, false
-		for _, r := range g.Replicas {
-			if stops(g, r) {
-				touched = true
-			} else if r.Ready {
-				left++
-			}
-		}
-		if touched && left < grid.Majority(len(g.Replicas)) {
-			halted = append(halted, g.Name)
-		}
-	}
-	return halted
-}
 
 // describeZones lists the zones that replicas have named. A replica that names none could be in any.
 func describeZones(groups []*apiv1.GroupStatus) (zones []*apiv1.ZoneStatus) {

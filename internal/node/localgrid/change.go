@@ -13,9 +13,11 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/gateway/health"
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/provision"
 	"meridian/internal/platform/process"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 )
 
@@ -224,28 +226,28 @@ func (n *Node) withdraw() error {
 // election, and the machine that has just died may have been the leader.
 const electionTimeout = 5 * time.Second
 
-// checkOthers refuses to discard a disk unless the rest of its group can do without it.
+// checkOthers refuses to stop a replica, or to discard its disk, unless the rest of its group can do without it.
 func (g *Grid) checkOthers(ctx context.Context, id grid.NodeID) error {
-	group := g.Group(id.Group)
-	needed, began := grid.Majority(len(group)), time.Now()
-	for id.Group != grid.Gateways {
-		ready := 0
-		for _, n := range group {
-			if n.ID == id {
-				continue
+	if id.Group == grid.Gateways {
+		return nil
+	}
+	observe := func() health.Observation {
+		o := health.Observation{Group: &apiv1.Group{Group: uint32(id.Group)}}
+		for _, n := range g.Group(id.Group) {
+			var answer *control.Health // nil if it gives none
+			if n.ID != id {
+				answer, _ = n.health(ctx, provenHealth)
 			}
-			if _, err := n.get(ctx, provenReady); err == nil {
-				ready++
-			}
+			o.Replicas = append(o.Replicas, answer)
 		}
-		if ready >= needed {
-			break
-		}
-		if time.Since(began) > electionTimeout || !process.Sleep(ctx, electionTimeout/100) {
-			return fmt.Errorf("only %d other replicas of group %v are ready, and %d must be: bring them back first", ready, id.Group, needed)
+		return o
+	}
+	for began := time.Now(); ; {
+		err := health.TryLinks(ctx, observe).CheckSpared(func(index uint32) bool { return index == uint32(id.Index) })
+		if err == nil || time.Since(began) > electionTimeout || !process.Sleep(ctx, electionTimeout/100) {
+			return err
 		}
 	}
-	return nil
 }
 
 func (g *Grid) join(ctx context.Context, members []topology.Member) error {
@@ -324,7 +326,11 @@ func (g *Grid) Roll(ctx context.Context, nodes []*Node, binary string, done func
 		n = g.Node(n.ID) // it may have been replaced
 		others := slices.DeleteFunc(g.Group(n.ID.Group), func(other *Node) bool { return other == n })
 		if n.Running() {
-			if err := waitReady(ctx, others); err != nil {
+			err := waitReady(ctx, others)
+			if err == nil && grid.Minority(len(others)+1) > 0 && !g.Retired()[n.ID.Group] { // a smaller group halts in any case
+				err = g.checkOthers(ctx, n.ID)
+			}
+			if err != nil {
 				return fmt.Errorf("not stopping node %v: %w", n.ID, err)
 			}
 		}

@@ -69,8 +69,13 @@ func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
 }
 
 // Health asks a replica how it is. That works while it is cut off.
-func (n *Node) Health(ctx context.Context) (*control.Health, error) {
-	body, err := n.get(ctx, "/health")
+func (n *Node) Health(ctx context.Context) (*control.Health, error) { return n.health(ctx, "/health") }
+
+// provenHealth is like provenReady, and has the replica try its links too.
+const provenHealth = "/health?disks&links"
+
+func (n *Node) health(ctx context.Context, path string) (*control.Health, error) {
+	body, err := n.get(ctx, path)
 	if err != nil {
 		return nil, err
 	}

@@ -290,7 +290,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83, 0}
 }
 
 type BlockedService_Cause int32
@@ -345,7 +345,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{86, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -4733,8 +4733,9 @@ type Question struct {
 	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Answer only once each of the replica's disks has finished a write that began after the question.
 	ProveDisks    bool   `protobuf:"varint,110,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
-	Asker         *Asker `protobuf:"bytes,71,opt,name=asker,proto3" json:"asker,omitempty"`        // set by a gateway's API
-	Replaced      []byte `protobuf:"bytes,370,opt,name=replaced,proto3" json:"replaced,omitempty"` // a v1.DirectoryResponse with a signed replacement, which the node that is asked takes in
+	TryLinks      bool   `protobuf:"varint,111,opt,name=try_links,json=tryLinks,proto3" json:"try_links,omitempty"` // the replica pings its peers, and gives Health.links
+	Asker         *Asker `protobuf:"bytes,71,opt,name=asker,proto3" json:"asker,omitempty"`                         // set by a gateway's API
+	Replaced      []byte `protobuf:"bytes,370,opt,name=replaced,proto3" json:"replaced,omitempty"`                  // a v1.DirectoryResponse with a signed replacement, which the node that is asked takes in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4939,6 +4940,13 @@ func (x *Question) GetConfirmed() bool {
 func (x *Question) GetProveDisks() bool {
 	if x != nil {
 		return x.ProveDisks
+	}
+	return false
+}
+
+func (x *Question) GetTryLinks() bool {
+	if x != nil {
+		return x.TryLinks
 	}
 	return false
 }
@@ -6643,6 +6651,8 @@ type Health struct {
 	CatchUpSender    uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
 	Slow             []*SlowReplica         `protobuf:"bytes,110,rep,name=slow,proto3" json:"slow,omitempty"`                                          // as a leader finds them
 	GaveWay          *SlowReplica           `protobuf:"bytes,111,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`                     // itself, when it last gave up the lead for being slow
+	Replicas         uint32                 `protobuf:"varint,112,opt,name=replicas,proto3" json:"replicas,omitempty"`                                 // in its group
+	Links            *Links                 `protobuf:"bytes,113,opt,name=links,proto3" json:"links,omitempty"`                                        // if it was asked to try them
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -6859,6 +6869,73 @@ func (x *Health) GetGaveWay() *SlowReplica {
 	return nil
 }
 
+func (x *Health) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Health) GetLinks() *Links {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// Links says which peers answer a replica. The times are how long it had been running.
+type Links struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TriedAt       int64                  `protobuf:"varint,1,opt,name=tried_at,json=triedAt,proto3" json:"tried_at,omitempty"` // when it sent the pings for this question
+	Answered      []int64                `protobuf:"varint,2,rep,packed,name=answered,proto3" json:"answered,omitempty"`       // by index, when it sent the last ping that the peer has answered, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Links) Reset() {
+	*x = Links{}
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Links) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Links) ProtoMessage() {}
+
+func (x *Links) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Links.ProtoReflect.Descriptor instead.
+func (*Links) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *Links) GetTriedAt() int64 {
+	if x != nil {
+		return x.TriedAt
+	}
+	return 0
+}
+
+func (x *Links) GetAnswered() []int64 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
 // A Clock is a reading of a node's wall clock. The two times differ for a while after a step.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6875,7 +6952,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +6964,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[73]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +6977,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{73}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -6962,7 +7039,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6974,7 +7051,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[74]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6987,7 +7064,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{74}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -7016,7 +7093,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7028,7 +7105,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[75]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7041,7 +7118,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{75}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -7112,7 +7189,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7124,7 +7201,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[76]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7137,7 +7214,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{76}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -7363,7 +7440,7 @@ type Leading struct {
 
 func (x *Leading) Reset() {
 	*x = Leading{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7375,7 +7452,7 @@ func (x *Leading) String() string {
 func (*Leading) ProtoMessage() {}
 
 func (x *Leading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[77]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7388,7 +7465,7 @@ func (x *Leading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leading.ProtoReflect.Descriptor instead.
 func (*Leading) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{77}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Leading) GetMissing() uint32 {
@@ -7433,7 +7510,7 @@ type ApplyTotals struct {
 
 func (x *ApplyTotals) Reset() {
 	*x = ApplyTotals{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7445,7 +7522,7 @@ func (x *ApplyTotals) String() string {
 func (*ApplyTotals) ProtoMessage() {}
 
 func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[78]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7458,7 +7535,7 @@ func (x *ApplyTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTotals.ProtoReflect.Descriptor instead.
 func (*ApplyTotals) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{78}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ApplyTotals) GetReplica() uint32 {
@@ -7515,7 +7592,7 @@ type ModuleLoad struct {
 
 func (x *ModuleLoad) Reset() {
 	*x = ModuleLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7527,7 +7604,7 @@ func (x *ModuleLoad) String() string {
 func (*ModuleLoad) ProtoMessage() {}
 
 func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[79]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7540,7 +7617,7 @@ func (x *ModuleLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleLoad.ProtoReflect.Descriptor instead.
 func (*ModuleLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{79}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ModuleLoad) GetIds() []uint64 {
@@ -7619,7 +7696,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7631,7 +7708,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[80]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7644,7 +7721,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{80}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -7687,7 +7764,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7699,7 +7776,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[81]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7712,7 +7789,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{81}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -7749,7 +7826,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7761,7 +7838,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[82]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7774,7 +7851,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{82}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Refused) GetAddress() string {
@@ -7817,7 +7894,7 @@ type OverdueReplies struct {
 
 func (x *OverdueReplies) Reset() {
 	*x = OverdueReplies{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7829,7 +7906,7 @@ func (x *OverdueReplies) String() string {
 func (*OverdueReplies) ProtoMessage() {}
 
 func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[83]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7842,7 +7919,7 @@ func (x *OverdueReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies.ProtoReflect.Descriptor instead.
 func (*OverdueReplies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *OverdueReplies) GetServices() int64 {
@@ -7878,7 +7955,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7890,7 +7967,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[84]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7903,7 +7980,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -7941,7 +8018,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7953,7 +8030,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[85]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7966,7 +8043,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{85}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -8029,7 +8106,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8041,7 +8118,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[86]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8054,7 +8131,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{86}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -8189,7 +8266,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8201,7 +8278,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[87]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8214,7 +8291,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{87}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -8300,7 +8377,7 @@ type FateQuestion_Call struct {
 
 func (x *FateQuestion_Call) Reset() {
 	*x = FateQuestion_Call{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8312,7 +8389,7 @@ func (x *FateQuestion_Call) String() string {
 func (*FateQuestion_Call) ProtoMessage() {}
 
 func (x *FateQuestion_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[88]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8374,7 +8451,7 @@ type OverdueReplies_Service struct {
 
 func (x *OverdueReplies_Service) Reset() {
 	*x = OverdueReplies_Service{}
-	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8386,7 +8463,7 @@ func (x *OverdueReplies_Service) String() string {
 func (*OverdueReplies_Service) ProtoMessage() {}
 
 func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_control_control_proto_msgTypes[89]
+	mi := &file_internal_protocol_control_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8399,7 +8476,7 @@ func (x *OverdueReplies_Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueReplies_Service.ProtoReflect.Descriptor instead.
 func (*OverdueReplies_Service) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{83, 0}
+	return file_internal_protocol_control_control_proto_rawDescGZIP(), []int{84, 0}
 }
 
 func (x *OverdueReplies_Service) GetAddress() string {
@@ -8815,7 +8892,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x95\b\n" +
+	"fallBehind\"\xb2\b\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x12:\n" +
@@ -8838,7 +8915,8 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"news_after\x18\xb2\x05 \x01(\x04H\x00R\tnewsAfter\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
 	"\vprove_disks\x18n \x01(\bR\n" +
-	"proveDisks\x12-\n" +
+	"proveDisks\x12\x1b\n" +
+	"\ttry_links\x18o \x01(\bR\btryLinks\x12-\n" +
 	"\x05asker\x18G \x01(\v2\x17.meridian.control.AskerR\x05asker\x12\x1b\n" +
 	"\breplaced\x18\xf2\x02 \x01(\fR\breplacedB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"X\n" +
@@ -8977,7 +9055,7 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x04News\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
 	"\theadlines\x18\x02 \x03(\x06R\theadlines\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xaa\a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xf5\a\n" +
 	"\x06Health\x12\x19\n" +
 	"\aqueries\x18\x9e\x05 \x01(\x04R\aqueries\x12-\n" +
 	"\x12queries_per_second\x18\x9f\x05 \x01(\x01R\x10queriesPerSecond\x12\x13\n" +
@@ -9012,7 +9090,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
 	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\x121\n" +
 	"\x04slow\x18n \x03(\v2\x1d.meridian.control.SlowReplicaR\x04slow\x128\n" +
-	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\"\xf5\x01\n" +
+	"\bgave_way\x18o \x01(\v2\x1d.meridian.control.SlowReplicaR\agaveWay\x12\x1a\n" +
+	"\breplicas\x18p \x01(\rR\breplicas\x12-\n" +
+	"\x05links\x18q \x01(\v2\x17.meridian.control.LinksR\x05links\">\n" +
+	"\x05Links\x12\x19\n" +
+	"\btried_at\x18\x01 \x01(\x03R\atriedAt\x12\x1a\n" +
+	"\banswered\x18\x02 \x03(\x03R\banswered\"\xf5\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
@@ -9189,7 +9272,7 @@ func file_internal_protocol_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_internal_protocol_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_internal_protocol_control_control_proto_goTypes = []any{
 	(Fate)(0),                      // 0: meridian.control.Fate
 	(Ready_Stage)(0),               // 1: meridian.control.Ready.Stage
@@ -9270,31 +9353,32 @@ var file_internal_protocol_control_control_proto_goTypes = []any{
 	(*Report)(nil),                 // 76: meridian.control.Report
 	(*News)(nil),                   // 77: meridian.control.News
 	(*Health)(nil),                 // 78: meridian.control.Health
-	(*Clock)(nil),                  // 79: meridian.control.Clock
-	(*GatewayClock)(nil),           // 80: meridian.control.GatewayClock
-	(*Backlog)(nil),                // 81: meridian.control.Backlog
-	(*Load)(nil),                   // 82: meridian.control.Load
-	(*Leading)(nil),                // 83: meridian.control.Leading
-	(*ApplyTotals)(nil),            // 84: meridian.control.ApplyTotals
-	(*ModuleLoad)(nil),             // 85: meridian.control.ModuleLoad
-	(*LongWait)(nil),               // 86: meridian.control.LongWait
-	(*Pool)(nil),                   // 87: meridian.control.Pool
-	(*Refused)(nil),                // 88: meridian.control.Refused
-	(*OverdueReplies)(nil),         // 89: meridian.control.OverdueReplies
-	(*CalendarLead)(nil),           // 90: meridian.control.CalendarLead
-	(*BlockedService)(nil),         // 91: meridian.control.BlockedService
-	(*ServiceLoad)(nil),            // 92: meridian.control.ServiceLoad
-	(*ExportPage)(nil),             // 93: meridian.control.ExportPage
-	(*FateQuestion_Call)(nil),      // 94: meridian.control.FateQuestion.Call
-	(*OverdueReplies_Service)(nil), // 95: meridian.control.OverdueReplies.Service
-	(*v1.Class)(nil),               // 96: meridian.v1.Class
-	(*v1.ClassMigration)(nil),      // 97: meridian.v1.ClassMigration
-	(*v1.Exported)(nil),            // 98: meridian.v1.Exported
-	(*v1.SnapshotRequest)(nil),     // 99: meridian.v1.SnapshotRequest
-	(*v1.InspectRequest)(nil),      // 100: meridian.v1.InspectRequest
-	(*v1.SnapshotResponse)(nil),    // 101: meridian.v1.SnapshotResponse
-	(*v1.InspectResponse)(nil),     // 102: meridian.v1.InspectResponse
-	(*v1.InstanceLoad)(nil),        // 103: meridian.v1.InstanceLoad
+	(*Links)(nil),                  // 79: meridian.control.Links
+	(*Clock)(nil),                  // 80: meridian.control.Clock
+	(*GatewayClock)(nil),           // 81: meridian.control.GatewayClock
+	(*Backlog)(nil),                // 82: meridian.control.Backlog
+	(*Load)(nil),                   // 83: meridian.control.Load
+	(*Leading)(nil),                // 84: meridian.control.Leading
+	(*ApplyTotals)(nil),            // 85: meridian.control.ApplyTotals
+	(*ModuleLoad)(nil),             // 86: meridian.control.ModuleLoad
+	(*LongWait)(nil),               // 87: meridian.control.LongWait
+	(*Pool)(nil),                   // 88: meridian.control.Pool
+	(*Refused)(nil),                // 89: meridian.control.Refused
+	(*OverdueReplies)(nil),         // 90: meridian.control.OverdueReplies
+	(*CalendarLead)(nil),           // 91: meridian.control.CalendarLead
+	(*BlockedService)(nil),         // 92: meridian.control.BlockedService
+	(*ServiceLoad)(nil),            // 93: meridian.control.ServiceLoad
+	(*ExportPage)(nil),             // 94: meridian.control.ExportPage
+	(*FateQuestion_Call)(nil),      // 95: meridian.control.FateQuestion.Call
+	(*OverdueReplies_Service)(nil), // 96: meridian.control.OverdueReplies.Service
+	(*v1.Class)(nil),               // 97: meridian.v1.Class
+	(*v1.ClassMigration)(nil),      // 98: meridian.v1.ClassMigration
+	(*v1.Exported)(nil),            // 99: meridian.v1.Exported
+	(*v1.SnapshotRequest)(nil),     // 100: meridian.v1.SnapshotRequest
+	(*v1.InspectRequest)(nil),      // 101: meridian.v1.InspectRequest
+	(*v1.SnapshotResponse)(nil),    // 102: meridian.v1.SnapshotResponse
+	(*v1.InspectResponse)(nil),     // 103: meridian.v1.InspectResponse
+	(*v1.InstanceLoad)(nil),        // 104: meridian.v1.InstanceLoad
 }
 var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	9,   // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -9331,15 +9415,15 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	8,   // 31: meridian.control.Losses.revivals:type_name -> meridian.control.Loss
 	10,  // 32: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	15,  // 33: meridian.control.Row.access:type_name -> meridian.control.Access
-	96,  // 34: meridian.control.Row.class:type_name -> meridian.v1.Class
+	97,  // 34: meridian.control.Row.class:type_name -> meridian.v1.Class
 	11,  // 35: meridian.control.Row.in_force:type_name -> meridian.control.InForce
-	97,  // 36: meridian.control.InForce.migrations:type_name -> meridian.v1.ClassMigration
+	98,  // 36: meridian.control.InForce.migrations:type_name -> meridian.v1.ClassMigration
 	10,  // 37: meridian.control.Owners.rows:type_name -> meridian.control.Row
 	13,  // 38: meridian.control.Owners.successions:type_name -> meridian.control.Succession
 	13,  // 39: meridian.control.Deed.successions:type_name -> meridian.control.Succession
 	16,  // 40: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
-	98,  // 41: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
-	97,  // 42: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
+	99,  // 41: meridian.control.Migrate.delete_if:type_name -> meridian.v1.Exported
+	98,  // 42: meridian.control.Migrate.missed:type_name -> meridian.v1.ClassMigration
 	11,  // 43: meridian.control.Migrate.in_force:type_name -> meridian.control.InForce
 	1,   // 44: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
 	36,  // 45: meridian.control.Mirror.start:type_name -> meridian.control.Seal
@@ -9363,7 +9447,7 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	71,  // 63: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	72,  // 64: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
 	73,  // 65: meridian.control.Question.marks:type_name -> meridian.control.MarksQuestion
-	99,  // 66: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
+	100, // 66: meridian.control.Question.snapshot:type_name -> meridian.v1.SnapshotRequest
 	66,  // 67: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
 	67,  // 68: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
 	63,  // 69: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
@@ -9373,52 +9457,53 @@ var file_internal_protocol_control_control_proto_depIdxs = []int32{
 	56,  // 73: meridian.control.Question.eras:type_name -> meridian.control.EraQuestion
 	55,  // 74: meridian.control.Question.asker:type_name -> meridian.control.Asker
 	10,  // 75: meridian.control.Eras.elsewhere:type_name -> meridian.control.Row
-	94,  // 76: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
-	100, // 77: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
+	95,  // 76: meridian.control.FateQuestion.calls:type_name -> meridian.control.FateQuestion.Call
+	101, // 77: meridian.control.InspectQuestion.request:type_name -> meridian.v1.InspectRequest
 	65,  // 78: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
 	3,   // 79: meridian.control.LoadQuestion.by:type_name -> meridian.control.LoadQuestion.Measure
 	9,   // 80: meridian.control.Report.rows:type_name -> meridian.control.Rows
 	78,  // 81: meridian.control.Report.health:type_name -> meridian.control.Health
-	82,  // 82: meridian.control.Report.load:type_name -> meridian.control.Load
-	93,  // 83: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	83,  // 82: meridian.control.Report.load:type_name -> meridian.control.Load
+	94,  // 83: meridian.control.Report.export:type_name -> meridian.control.ExportPage
 	74,  // 84: meridian.control.Report.marks:type_name -> meridian.control.Marks
-	101, // 85: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
+	102, // 85: meridian.control.Report.snapshot:type_name -> meridian.v1.SnapshotResponse
 	68,  // 86: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	64,  // 87: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
 	61,  // 88: meridian.control.Report.log:type_name -> meridian.control.LogPage
-	102, // 89: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
+	103, // 89: meridian.control.Report.inspection:type_name -> meridian.v1.InspectResponse
 	0,   // 90: meridian.control.Report.fates:type_name -> meridian.control.Fate
 	57,  // 91: meridian.control.Report.eras:type_name -> meridian.control.Eras
 	77,  // 92: meridian.control.Report.news:type_name -> meridian.control.News
-	81,  // 93: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	79,  // 94: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	80,  // 95: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	86,  // 96: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	82,  // 93: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	80,  // 94: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	81,  // 95: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	87,  // 96: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
 	51,  // 97: meridian.control.Health.slow:type_name -> meridian.control.SlowReplica
 	51,  // 98: meridian.control.Health.gave_way:type_name -> meridian.control.SlowReplica
-	86,  // 99: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	79,  // 100: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	92,  // 101: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	91,  // 102: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	89,  // 103: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
-	90,  // 104: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	87,  // 105: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	87,  // 106: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	87,  // 107: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	88,  // 108: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	86,  // 109: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	85,  // 110: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
-	84,  // 111: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
-	83,  // 112: meridian.control.Load.leading:type_name -> meridian.control.Leading
-	4,   // 113: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	95,  // 114: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
-	5,   // 115: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	103, // 116: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	79,  // 99: meridian.control.Health.links:type_name -> meridian.control.Links
+	87,  // 100: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	80,  // 101: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	93,  // 102: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	92,  // 103: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	90,  // 104: meridian.control.Load.overdue_replies:type_name -> meridian.control.OverdueReplies
+	91,  // 105: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	88,  // 106: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	88,  // 107: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	88,  // 108: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	89,  // 109: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	87,  // 110: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	86,  // 111: meridian.control.Load.modules:type_name -> meridian.control.ModuleLoad
+	85,  // 112: meridian.control.Load.totals:type_name -> meridian.control.ApplyTotals
+	84,  // 113: meridian.control.Load.leading:type_name -> meridian.control.Leading
+	4,   // 114: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	96,  // 115: meridian.control.OverdueReplies.named:type_name -> meridian.control.OverdueReplies.Service
+	5,   // 116: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	104, // 117: meridian.control.ServiceLoad.instances:type_name -> meridian.v1.InstanceLoad
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_control_control_proto_init() }
@@ -9488,15 +9573,15 @@ func file_internal_protocol_control_control_proto_init() {
 	file_internal_protocol_control_control_proto_msgTypes[56].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[65].OneofWrappers = []any{}
 	file_internal_protocol_control_control_proto_msgTypes[67].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[76].OneofWrappers = []any{}
-	file_internal_protocol_control_control_proto_msgTypes[80].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_protocol_control_control_proto_msgTypes[81].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_control_control_proto_rawDesc), len(file_internal_protocol_control_control_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   90,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
