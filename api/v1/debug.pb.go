@@ -433,7 +433,7 @@ type InspectResponse struct {
 	Migrations    []*ClassMigration        `protobuf:"bytes,8,rep,name=migrations,proto3" json:"migrations,omitempty"`                            // oldest first
 	History       *MigrationHistory        `protobuf:"bytes,420,opt,name=history,proto3" json:"history,omitempty"`                                // with those, as far as this partition has seen it
 	HasInstances  bool                     `protobuf:"varint,421,opt,name=has_instances,json=hasInstances,proto3" json:"has_instances,omitempty"` // likewise
-	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"`                                // if it has ever been revived: loading, waiting, importing or running
+	Revival       string                   `protobuf:"bytes,340,opt,name=revival,proto3" json:"revival,omitempty"`                                // if it is being imported, or has ever been revived: loading, waiting, importing or running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
@@ -109,8 +111,29 @@ func (r *remote) importClass(ctx context.Context, file *os.File, sections []arch
 	for _, s := range sections {
 		addEnd(total, s.End)
 	}
-	return deployed.Services[0], total, r.eachPartition(deployed.Services, "imported", func(s *apiv1.Service) error {
+	var waited atomic.Bool   // some partition was not open yet
+	var changed atomic.Int64 // the partitions that were, and have changed since
+	err = r.eachPartition(deployed.Services, "imported", func(s *apiv1.Service) error {
+		if !waited.Load() {
+			seen, err := ask(ctx, r, r.api.Inspect, &apiv1.InspectRequest{Address: s.Address, List: apiv1.InspectRequest_LIST_KEYS, Limit: 1})
+			if err != nil {
+				return err
+			} else if seen.Revival == grid.RevivalImporting {
+				waited.Store(true)
+			}
+		}
 		section := sections[slices.Index(deployed.Services, s)]
-		return r.load(ctx, io.NewSectionReader(file, section.Offset, section.Size), section.Summary, s, func(int) {})
+		err := r.load(ctx, io.NewSectionReader(file, section.Offset, section.Size), section.Summary, s, func(int) {})
+		if connect.CodeOf(err) == connect.CodeAlreadyExists { // the deploy has shown that it began with this export
+			changed.Add(1)
+			return nil
+		}
+		return err
 	})
+	if err == nil && changed.Load() > 0 && !waited.Load() {
+		err = r.explain(connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("%s: %s", wanted.Address, grid.OpenAlready)))
+	} else if err == nil && changed.Load() > 0 {
+		r.note("Open already, and left with the changes since: %s.", counted(int(changed.Load()), "partition"))
+	}
+	return deployed.Services[0], total, err
 }

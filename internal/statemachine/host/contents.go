@@ -49,7 +49,7 @@ func (h *Host) listContents(id grid.ServiceID, q *apiv1.InspectRequest) *apiv1.I
 	}
 	wanted := func(list apiv1.InspectRequest_List) bool { return cmp.Or(q.GetList(), list) == list }
 	page := &apiv1.InspectResponse{Group: uint32(h.env.Group), Module: slices.Clone(l.module[:]), Waiting: l.waiting()}
-	if h.rows[id].Revivals > 0 {
+	if h.rows[id].Revivals > 0 || l.phase() == awaitingImport {
 		page.Revival = string(l.phase())
 	}
 	if wanted(apiv1.InspectRequest_LIST_KEYS) {
