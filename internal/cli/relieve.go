@@ -102,10 +102,16 @@ It may be interrupted and run again.`,
 
 // drain may need several orders, as services that were on their way to the group still arrive.
 func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
+	poll, err := asOfNow(ctx, r, r.api.Drain)
+	if err != nil {
+		return err
+	}
 	said := time.Now()
 	for {
-		state, err := ask(ctx, r, r.api.Drain, &apiv1.DrainRequest{Group: group})
-		if err != nil {
+		state, err := ask(ctx, r, poll, &apiv1.DrainRequest{Group: group})
+		if err != nil && strings.Contains(err.Error(), "has overtaken this one") {
+			return advise(fmt.Errorf("the drain of group %d has been undone", group), `"meridian audit" shows by whom.`)
+		} else if err != nil {
 			return err
 		}
 		if state.Safe {

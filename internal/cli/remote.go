@@ -201,6 +201,18 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 	}
 }
 
+// asOfNow makes a procedure's later requests count as given now, so that none undoes a command that comes in between.
+func asOfNow[Q, A any](ctx context.Context, r *remote, call procedure[Q, A]) (procedure[Q, A], error) {
+	now, err := ask(ctx, r, r.api.ListMoves, &apiv1.ListMovesRequest{Limit: 1})
+	if connect.CodeOf(err) == connect.CodePermissionDenied { // so is the change, in the right words
+		return call, nil
+	}
+	return func(ctx context.Context, request *connect.Request[Q]) (*connect.Response[A], error) {
+		request.Header().Set(apiv1.AsOfHeader, fmt.Sprint(now.Sequence))
+		return call(ctx, request)
+	}, err
+}
+
 // mayHaveHappened reports whether a request's fate is unknown.
 func mayHaveHappened(err error) bool {
 	code := connect.CodeOf(err)

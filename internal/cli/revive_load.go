@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -50,10 +50,14 @@ func lacksSpace(err error) bool {
 	return err != nil && (strings.Contains(err.Error(), "the group's disks are") || strings.Contains(err.Error(), "have no space for the module"))
 }
 
-// moveOn moves a service to a group that has not been tried, and reports whether one has taken it.
+// moveOn moves a service to a group that has not been tried, and reports whether one has taken it. Those with most replicas come first.
 func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32]bool) bool {
 	tried[s.Group] = true
-	for _, group := range v.loss.Groups {
+	sizes := map[uint32]uint32{}
+	for i, size := range v.loss.GroupReplicas {
+		sizes[v.loss.Groups[i]] = size
+	}
+	for _, group := range slices.SortedStableFunc(slices.Values(v.loss.Groups), func(a, b uint32) int { return cmp.Compare(sizes[b], sizes[a]) }) {
 		if tried[group] || group == v.group {
 			continue
 		}
@@ -63,6 +67,9 @@ func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32
 			continue
 		}
 		v.note("Group %d has no room for %s, which goes to group %d.", s.Group, s.Address, group)
+		if sizes[group] < sizes[s.Group] {
+			v.note("Warning: group %d has only %s, and group %d has %d.", group, counted(int(sizes[group]), "replica"), s.Group, sizes[s.Group])
+		}
 		moves, _ := follow(ctx, v.remote, &apiv1.ListMovesRequest{Order: order.Order})
 		if slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_DONE }) {
 			return true
@@ -72,13 +79,9 @@ func (v *revival) moveOn(ctx context.Context, s *apiv1.Service, tried map[uint32
 }
 
 func (v *revival) load(ctx context.Context, s *apiv1.Service, catalog backup.Catalog) error {
-	before, err := ask(ctx, v.remote, v.api.ListMoves, &apiv1.ListMovesRequest{Limit: 1}) // first, so that our upgrade can't undo one that follows another run's load
+	upgrade, err := asOfNow(ctx, v.remote, v.api.Upgrade) // first, so that our upgrade can't undo one that follows another run's load
 	if err != nil {
 		return err
-	}
-	upgrade := func(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
-		r.Header().Set(apiv1.AsOfHeader, strconv.FormatUint(before.Sequence, 10))
-		return v.api.Upgrade(ctx, r)
 	}
 	if state, err := v.step(ctx, s, grid.MethodRevive); err != nil || state != grid.RevivalLoading {
 		return err

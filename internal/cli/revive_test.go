@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,5 +43,34 @@ func TestADryRunSaysThatAMovingServiceMayGoBackToTheBackup(t *testing.T) {
 	const want = "whose sources still have their states: plain, revived (or to the backup, if its last revival had yet to load it)."
 	if !strings.Contains(said.String(), want) {
 		t.Errorf("%q is missing from:\n%s", want, &said)
+	}
+}
+
+// An orderedGrid takes every order, and carries out none.
+type orderedGrid struct {
+	apiv1connect.GridClient
+	groups *[]uint32
+}
+
+func (g orderedGrid) Order(_ context.Context, r *connect.Request[apiv1.OrderRequest]) (*connect.Response[apiv1.OrderResponse], error) {
+	*g.groups = append(*g.groups, r.Msg.Moves[0].Group)
+	return connect.NewResponse(&apiv1.OrderResponse{Order: 1, Moves: []*apiv1.Move{{Id: 1}}}), nil
+}
+
+func (orderedGrid) ListMoves(context.Context, *connect.Request[apiv1.ListMovesRequest]) (*connect.Response[apiv1.ListMovesResponse], error) {
+	return connect.NewResponse(&apiv1.ListMovesResponse{Moves: []*apiv1.Move{{Id: 1, Phase: apiv1.Phase_PHASE_ABORTED}}}), nil
+}
+
+// P4322.
+func TestAServiceThatFindsNoRoomGoesToASmallerGroupLast(t *testing.T) {
+	var said strings.Builder
+	var groups []uint32
+	v := revival{
+		remote: &remote{api: orderedGrid{groups: &groups}, config: client.Config{Timeout: time.Minute}, out: &said, errOut: &said},
+		group:  1, loss: &apiv1.BackupResponse{Groups: []uint32{0, 1, 2, 3}, GroupReplicas: []uint32{1, 3, 3, 3}},
+	}
+	v.moveOn(t.Context(), &apiv1.Service{Address: "s", Group: 2}, map[uint32]bool{})
+	if !slices.Equal(groups, []uint32{3, 0}) || strings.Count(said.String(), "Warning") != 1 || !strings.Contains(said.String(), "group 0 has only 1 replica") {
+		t.Errorf("it has tried the groups %v, and said:\n%s", groups, &said)
 	}
 }
