@@ -57,7 +57,7 @@ func TestLongPollsFromBeforeARolloutHoldUpTheNextOnlyForAWhile(t *testing.T) {
 			response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 			if err != nil {
 				t.Errorf("a poll has ended with %v", err)
-			} else if response.Body.Close(); response.Header.Get("Meridian-Code") != "timeout" {
+			} else if response.Body.Close(); response.StatusCode != http.StatusGatewayTimeout {
 				t.Errorf("a poll has ended with %s", response.Status)
 			}
 		})

@@ -19,7 +19,7 @@ func TestTheLargestOpenRequestIsRevived(t *testing.T) {
 	u.run("deploy ./fetcher --address own --group 1")
 	u.run("egress allow %s", site.host)
 	u.fetch("own", "start", "upload %s/hold?%s large", site.URL, strings.Repeat("a", outside.MaxHeadBytes-100))
-	body := "upload" + string(make([]byte, grid.MaxBodyBytes-len("upload")))
+	body := "upload" + string(make([]byte, grid.MaxBodyBytes-100-len("upload")))
 	u.waitUntil("the server has the request", func() bool { return site.seen(u, body) > 0 })
 	u.run("backup backups")
 	u.fault("kill", "1")

@@ -25,7 +25,7 @@ func request(body []byte) (r sdk.Request) {
 		case "once":
 			r.AtMostOnce = true
 		case "large":
-			r.Body = append(r.Body, make([]byte, 1<<20-len(r.Body))...)
+			r.Body = append(r.Body, make([]byte, 1<<20-100-len(r.Body))...) // the server repeats it, with a few words
 		case "quick":
 			r.Timeout = 1e9
 		case "secret":
