@@ -417,7 +417,7 @@ func replaceCommand() *cobra.Command {
 		Long: `Replace gives a node new credentials and an empty disk. Its peers then refuse the old
 machine for good, should it come back, and the new one catches up from its group.
 
-It refuses unless the other replicas of the group are a majority of it, and ready: the old
+It refuses unless a majority of the group stays, and is ready and in touch: the old
 machine is ended even if the new one never starts. Its key ends within seconds, at the nodes
 that can be reached. At the others it ends when they meet the new one, or next ask the registry,
 which they do every 30 to 90 s. Whatever --dir holds of the old one is kept in set-aside/ there.
