@@ -80,7 +80,7 @@ func (f *fetching) take(offer Offer, offeredAt time.Duration, begin func(store.P
 		return
 	}
 	f.offer, f.offeredAt, f.heardAt, f.renewing = offer, offeredAt, f.World.Elapsed(), false
-	f.plan = store.Plan{Since: commonStart(offer.history, history[0], history[len(history)-1]), Spared: offer.spared, SmallBytes: f.PageBytes}
+	f.plan = store.Plan{Since: commonStart(offer.history, history[0], history[len(history)-1]), Spared: offer.spared}
 	if f.plan.Since == 0 {
 		f.Event("delta without a history")
 		f.result.Whole = true

@@ -10,6 +10,7 @@ import (
 	"meridian/internal/sandbox"
 	"meridian/internal/statemachine/host/budgets"
 	"meridian/internal/statemachine/host/sessions"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
 
@@ -69,6 +70,7 @@ func (q *quota) worthReporting(groups int, interval time.Duration) bool {
 func (h *Host) onQuota(m *control.Quota) {
 	t := h.tenants.named(m.Tenant)
 	q, before := &t.quota, t.quota.told
+	t.touched = true
 	if q.told = m; m.Millicores != before.GetMillicores() {
 		q.paidAt, q.unreportedFuel = 0, 0
 	}
@@ -90,6 +92,10 @@ func (h *Host) chargeQuota(t *tenant, fuel, bytes int64) {
 	if q.bytes += bytes; q.told.GetMillicores() > 0 {
 		q.unreportedFuel += fuel
 		q.paidAt = max(q.paidAt, h.env.Now).Add(q.told.Price(timeOf(fuel)))
+	}
+	if fuel != 0 || bytes != 0 {
+		t.touched = true
+		h.env.AddToHash(machine.Mix(uint64(q.bytes), uint64(q.paidAt)))
 	}
 	h.tenants.mayReport(t)
 }

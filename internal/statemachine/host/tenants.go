@@ -30,6 +30,9 @@ type tenant struct {
 	quota    quota
 	kept     int64 // in all of its shares, when the round began
 	stored   tenantState
+	// touched says that its state may have changed since the last cut, if only there and back. A peer's checkpoint may have seen that,
+	// so the record is written again, and a delta has it.
+	touched bool
 }
 
 // An access is a row's control.Access, with its tenant looked up.
@@ -138,8 +141,8 @@ func (h *Host) saveInTable(key []byte, m proto.Message) {
 
 func (h *Host) saveTenants() {
 	for _, t := range h.tenants.sorted {
-		if s := (tenantState{t.quota, h.scheduler.Lead(&t.Tenant)}); s != t.stored {
-			t.stored = s
+		if s := (tenantState{t.quota, h.scheduler.Lead(&t.Tenant)}); s != t.stored || t.touched {
+			t.stored, t.touched = s, false
 			h.saveInTable([]byte(tenantKeyPrefix+t.name), &control.TenantRecord{
 				Quota: s.told, Bytes: s.bytes, ReportedBytes: s.reportedBytes, UnreportedFuel: s.unreportedFuel,
 				ReportAt: int64(s.reportAt), PaidAt: int64(s.paidAt), Lead: s.lead,

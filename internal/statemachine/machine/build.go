@@ -127,15 +127,9 @@ func (b *Build) open(assumed *upgrade.Order, group grid.GroupID, s *store.Store,
 		m.halted = order
 	case !order.IsTo(b.Formats):
 		return nil, fmt.Errorf("%w: the state has stopped for a build with formats %v", ErrFormat, order.To)
-	case b.Convert != nil:
-		from := make([]int, len(order.From))
-		for i, version := range order.From {
-			from[i] = int(version)
-		}
-		if state, m.conversion, err = b.Convert(from, group, s, state); s.Err() != nil {
-			return nil, s.Err() // which its owner can repair
-		} else if err != nil {
-			return nil, fmt.Errorf("%w: converting from formats %v: %w", ErrFormat, from, err)
+	default:
+		if state, m.conversion, err = b.inherit(order, group, s, state); err != nil {
+			return nil, err
 		}
 	}
 	// A store that has failed reads as empty, so whatever the loader then finds missing is no damage.
@@ -144,6 +138,25 @@ func (b *Build) open(assumed *upgrade.Order, group grid.GroupID, s *store.Store,
 		return nil, err
 	}
 	return m, nil
+}
+
+// inherit converts an earlier build's state, and returns a digest for the next entry's hash. That also covers all of the group's own
+// spaces, since an earlier build may have let one replica's go wrong under the right hash. The others then outvote it.
+func (b *Build) inherit(order *upgrade.Order, group grid.GroupID, s *store.Store, state []byte) (_ []byte, digest uint64, err error) {
+	own, err := s.OwnDigest()
+	if err != nil || b.Convert == nil {
+		return state, own, err
+	}
+	from := make([]int, len(order.From))
+	for i, version := range order.From {
+		from[i] = int(version)
+	}
+	if state, digest, err = b.Convert(from, group, s, state); s.Err() != nil {
+		return nil, 0, s.Err() // which its owner can repair
+	} else if err != nil {
+		return nil, 0, fmt.Errorf("%w: converting from formats %v: %w", ErrFormat, from, err)
+	}
+	return state, Mix(own, digest), nil
 }
 
 func cutHaltPrefix(state []byte) (order *upgrade.Order, rest []byte, err error) {

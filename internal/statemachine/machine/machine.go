@@ -183,7 +183,7 @@ type Machine struct {
 
 	reloads    bool           // see Build
 	halted     *upgrade.Order // see build.go
-	conversion uint64         // a Converter's digest, until the next entry
+	conversion uint64         // a digest of the state that an earlier build has left, until the next entry
 
 	// Term is a consensus term by which all applied entries had been committed. The machine only keeps it in
 	// its checkpoints, for its owner. It is not replicated state.
@@ -329,6 +329,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 		}
 	}
 	e.Index++
+	e.Store.TakeOwnWrites() // those of Save, which replicas make at moments of their own
 	if m.conversion != 0 {
 		e.AddToHash(m.conversion)
 		m.conversion = 0
@@ -346,6 +347,9 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	out := Output{Now: e.Now, Wake: m.logic.Advance(entry.Observations)}
 	out.Streams, out.Frames = e.Streams.End(), append(append(e.answers, e.largeAnswers...), e.frames...)
 	e.answers, e.largeAnswers, e.frames = nil, nil, nil
+	if writes := e.Store.TakeOwnWrites(); writes != 0 {
+		e.AddToHash(writes)
+	}
 	e.Store.Trim()
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {

@@ -32,6 +32,7 @@ type Checkpoint struct {
 	parts   []frozenPart
 	piles   []Pile
 	totals  []Total
+	census  *census // while it is being written
 	written bool
 
 	rangeDrops map[SpaceID][]Range
@@ -135,11 +136,14 @@ func (c *Checkpoint) write() error {
 		}
 	}()
 	c.writeState(tables[0])
-	c.writeTotals(tables[0])
+	slices.SortFunc(c.totals, func(a, b Total) int { return cmp.Compare(a.Space, b.Space) })
 	slices.Sort(c.drops)
 	slices.Sort(c.owns)
 	dropped, few, err := c.findDropped()
 	if err != nil {
+		return err
+	}
+	if c.census, err = c.beginCensus(); err != nil {
 		return err
 	}
 	// tableFor is told each data key, and the first key of each space. It gives a long stretch a table of its own.
@@ -154,13 +158,12 @@ func (c *Checkpoint) write() error {
 	own, widen := map[SpaceID]*table{}, c.mustWiden()
 	for _, sp := range c.spaces(dropped) {
 		shared := tableFor(arrivalKey(sp), true)
-		_, owned := slices.BinarySearch(c.owns, sp)
 		switch _, gone := slices.BinarySearch(dropped, sp); {
 		case gone && few[sp] != nil:
 			few[sp].deleteIn(shared)
 		case gone:
 			shared.deleteRange(spaceRange(sp))
-		case tracks(c.tracked, sp) || s.copies.has(sp) && !owned:
+		case tracks(c.tracked, sp) || s.copies.has(sp) && !c.takesOver(sp):
 			// A tracked space's table is also its increment, and a copy shares no table. The spaces after it need
 			// a new one, since the tables of one ingest must not overlap.
 			own[sp] = s.newTable(CategoryCheckpoint)
@@ -180,7 +183,10 @@ func (c *Checkpoint) write() error {
 	}
 	for _, p := range c.piles { // each has its own table, which goes when its pieces have
 		tables = append(tables, s.newTable(CategoryCheckpoint))
-		p.write(tables[len(tables)-1])
+		p.write(tables[len(tables)-1], c.census)
+	}
+	if err := c.census.finish(tables[0]); err != nil {
+		return err
 	}
 	if err := s.finishAll(tables); err != nil { // before any has a second name, which would outlast a lack of space
 		return err
@@ -241,7 +247,7 @@ type sortItem struct {
 
 // writeChanges puts a space's records in t, and each pair in the table that is given for its key.
 func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte) *table) {
-	if _, owned := slices.BinarySearch(c.owns, sp); owned {
+	if c.census.begin(sp); c.takesOver(sp) {
 		t.delete(arrivalKey(sp))
 	}
 	c.writeRangeDrops(t, sp)
@@ -260,9 +266,9 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte
 			continue
 		}
 		if c.key = appendDataKey(c.key[:0], sp, r.key()); r.absent {
-			tableFor(c.key).delete(c.key)
+			c.census.write(tableFor(c.key), c.key, nil, false)
 		} else {
-			tableFor(c.key).set(c.key, r.value())
+			c.census.write(tableFor(c.key), c.key, r.value(), true)
 		}
 	}
 }

@@ -15,11 +15,12 @@ import (
 // (outline.go), and installs the delta in one step (install.go). Its pages have the saved state, and then for each space a heading,
 // which says how that space is sent:
 //
-//   - Not at all, if both stores claim the same total for it, or if neither's history has any key of it.
-//   - As the keys that the history has, if both claim a total. The peer can then check the result.
+//   - Not at all, if both stores have the same total for it.
+//   - As the keys that the history has, if both have a total.
 //   - Otherwise whole.
 //
-// So where a history is wrong or incomplete, a service's space doesn't add up, and is sent again whole.
+// The peer checks each against its total. So a history only says what to send first: where it is wrong or incomplete, a space
+// doesn't add up, and is sent again whole.
 //
 // Replicas cut checkpoints at different entries. A key that is made and deleted between two of ours is in none of our tables, but
 // may be in the peer's checkpoint. Keeping such deletions would slow every call. Instead the outline lists the keys that the peer
@@ -82,19 +83,6 @@ func (p *Snapshot) Delta(since uint64, spared []SpaceID) (d *Delta, err error) {
 	}
 	p.store.history.readers.Add(1)
 	return d, nil
-}
-
-// Totals returns the sums that the checkpoint claims for its services.
-func (p *Snapshot) Totals() (map[SpaceID]Sum, error) {
-	totals := map[SpaceID]Sum{}
-	return totals, p.read(func(it *pebble.Iterator) {
-		it.SetBounds(totalsRange.Start, totalsRange.End)
-		for ok := it.First(); ok; ok = it.Next() {
-			if sp, is := cutTotalKey(it.Key()); is {
-				totals[sp] = decodeSum(it.Value())
-			}
-		}
-	})
 }
 
 // Close releases the history's files, but not the snapshot. It must be called once.
@@ -164,9 +152,9 @@ func (d *Delta) fill(it *pebble.Iterator, p *deltaPage) error {
 	}
 	for more && p.Next == nil && bytes.Compare(heading(sp), p.end) < 0 {
 		if !known {
-			how, err := d.treat(it, p, sp)
-			if err != nil || it.Error() != nil {
-				return err
+			how := d.treat(it, p, sp)
+			if it.Error() != nil {
+				return nil
 			}
 			d.last = &treatedSpace{sp, how}
 		}
@@ -228,30 +216,23 @@ func (p *deltaPage) outlined(from []byte) (key, value []byte, ok bool) {
 
 // treat decides how a space is sent, with the iterator where firstSpace has left it: another seek would cost as much as the space's
 // changes. It gives the same answer for each of the space's pages.
-func (d *Delta) treat(it *pebble.Iterator, p *deltaPage, sp SpaceID) (treatment, error) {
+func (d *Delta) treat(it *pebble.Iterator, p *deltaPage, sp SpaceID) treatment {
 	if _, spared := slices.BinarySearch(d.spared, sp); spared {
-		return unchanged, nil
+		return unchanged
 	}
 	if it.Valid() && bytes.Equal(it.Key(), arrivalKey(sp)) {
-		return replacedByCopy, nil
+		return replacedByCopy
 	}
 	holes := it.Valid() && bytes.Compare(it.Key(), dataRange(sp, nil).Start) < 0 // see hasHoles
-	key, claim, ok := p.outlined(heading(sp))
-	if it.Error() != nil || !ok || !bytes.Equal(key, heading(sp)) {
-		return replaced, nil
+	key, peersTotal, ok := p.outlined(heading(sp))
+	switch total, hasTotal := d.totals[sp]; {
+	case !hasTotal || !ok || !bytes.Equal(key, heading(sp)):
+	case decodeSum(peersTotal) == total:
+		return unchanged
+	case d.patches && !holes: // a merge doesn't see the deletions of ranges
+		return patched
 	}
-	total, hasTotal := d.totals[sp]
-	switch peerHasTotal := len(claim) > 0; {
-	case peerHasTotal && hasTotal && decodeSum(claim) == total:
-		return unchanged, nil
-	case peerHasTotal && hasTotal && d.patches && !holes: // a merge doesn't see the deletions of ranges
-		return patched, nil
-	case !peerHasTotal && !hasTotal && d.patches && !p.inside(sp):
-		if touched, err := d.changes.touches(sp); err != nil || !touched {
-			return unchanged, forgotten(err)
-		}
-	}
-	return replaced, nil
+	return replaced
 }
 
 func forgotten(err error) error {
@@ -259,13 +240,6 @@ func forgotten(err error) error {
 		return fmt.Errorf("%w: %w", ErrForgotten, err)
 	}
 	return nil
-}
-
-// touches reports whether the runs have any key of a space. Spaces must be asked for in order.
-func (m *merger) touches(sp SpaceID) (bool, error) {
-	keys := spaceRange(sp)
-	c, err := m.seek(keys.Start)
-	return c != nil && contains(keys, c.key), err
 }
 
 // putChanges adds a space's keys that are in the history, and those of the outline that the peer has wrong.

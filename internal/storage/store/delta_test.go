@@ -21,7 +21,7 @@ type twin struct {
 	state map[SpaceID]map[string]string
 }
 
-// Spaces up to lastService have totals, and the others don't.
+// The totals of the spaces up to lastService are claimed, and the store counts the others.
 const lastService, lastSpace = 4, 7
 
 func newTwin(t *testing.T) *twin {
@@ -173,7 +173,7 @@ func TestADeltaBringsOnlyWhatHasChanged(t *testing.T) {
 		behind.run(t, seed, 33+seed, 44, 100)
 		behind.put(1, "unsaved", "x")
 		peer.run(t, seed, 0, 60, 10)
-		plan := Plan{Since: 40, SmallBytes: 1000}
+		plan := Plan{Since: 40}
 		in, size := behind.take(t, peer, plan, behind.Install)
 		if all := peer.sum(t).Bytes; int64(size) > all/2 {
 			t.Fatalf("%d bytes were sent of a state of %d", size, all)
@@ -403,7 +403,7 @@ func TestADeltaPassesTheDeletionsAtASpacesStartOnlyOnce(t *testing.T) {
 	}
 	peer.save(t, 4)
 	reads.Store(0)
-	behind.take(t, peer, Plan{Since: 3, SmallBytes: 1000}, behind.Install)
+	behind.take(t, peer, Plan{Since: 3}, behind.Install)
 	if reads.Load() > 10*pages {
 		t.Errorf("%d pages took %d reads", pages, reads.Load())
 	}

@@ -24,11 +24,18 @@ func TestARestoreChangesItsSenderOnlyWhereTheSendersAgree(t *testing.T) {
 }
 
 func TestARewoundRestoreKeepsNothingOfItsFirstSendersSpace(t *testing.T) {
-	first, err := sourceStore(t).Pin()
+	withCopyOf := func(source *Store) *Store { // only copies differ between senders
+		s := openSmall(t, vfs.NewMem())
+		fetch(t, s, 1, source)
+		checkpoint(t, s, 20)
+		return s
+	}
+	first, err := withCopyOf(sourceStore(t)).Pin()
 	must(t, err)
-	other := openSmall(t, vfs.NewMem())
-	other.Put(1, []byte("only"), []byte("here"))
-	checkpoint(t, other, 20)
+	small := openSmall(t, vfs.NewMem())
+	small.Put(1, []byte("only"), []byte("here"))
+	checkpoint(t, small, 20)
+	other := withCopyOf(small)
 	second, err := other.Pin()
 	must(t, err)
 

@@ -20,8 +20,6 @@ type Plan struct {
 	Spared []SpaceID
 	// Whole lists the spaces that did not add up in an earlier attempt.
 	Whole []SpaceID
-	// SmallBytes is the size up to which a space without a total is sent whole, even if it seems not to have changed.
-	SmallBytes int
 }
 
 // An Install writes a peer's delta (delta.go) into tables beside the store's own, and then ingests them all at once. So after a
@@ -31,7 +29,7 @@ type Install struct {
 	era       uint64
 	old       *Snapshot
 	oldPairs  *merger
-	oldTotals map[SpaceID]Sum
+	oldTotals map[SpaceID]keptTotal
 	spaces    []oldSpace // that the pages have yet to pass
 	spared    []SpaceID
 	outline   outline
@@ -41,10 +39,10 @@ type Install struct {
 	next   []byte
 	done   bool
 	landed bool
-	index  uint64          // of the new checkpoint
-	totals map[SpaceID]Sum // that it claims, of the spaces that have yet to end
-	space  *newSpace       // that the pages have reached, or nil
-	wrong  []SpaceID       // that were patched, and don't add up
+	index  uint64                // of the new checkpoint
+	totals map[SpaceID]keptTotal // of its spaces that have yet to end. Any other must be empty, or a copy
+	space  *newSpace             // that the pages have reached, or nil
+	wrong  []SpaceID             // that were patched, and don't add up
 
 	tables                 []*table // the first has the saved state
 	stretch                stretch
@@ -57,12 +55,12 @@ type oldSpace struct {
 }
 
 type newSpace struct {
-	id       SpaceID
-	how      treatment
-	hasTotal bool
-	apart    bool // it is or was a copy, so it shares no table
-	sum      Sum
-	passed   []byte // the old keys below this one have been dealt with
+	id     SpaceID
+	how    treatment
+	cached bool // it is a service's: see warmth
+	apart  bool // it is or was a copy, so it shares no table
+	sum    Sum
+	passed []byte // the old keys below this one have been dealt with
 }
 
 // Install begins one. It forgets all that has been written since the last checkpoint, and supersedes every snapshot and ingest.
@@ -81,13 +79,13 @@ func (in *Install) Again(plan Plan) (*Install, error) {
 }
 
 func (s *Store) install(plan Plan, w warmth) (in *Install, err error) {
-	in = &Install{store: s, spared: plan.Spared, warmth: w, totals: map[SpaceID]Sum{}}
+	in = &Install{store: s, spared: plan.Spared, warmth: w, totals: map[SpaceID]keptTotal{}}
 	in.tables = []*table{s.newTable(CategoryIngest), s.newTable(CategoryIngest)}
 	if in.old, err = s.pin(sharedRange, false); err != nil {
 		return nil, err
 	}
 	in.era = in.old.era
-	if in.oldTotals, err = in.old.Totals(); err == nil {
+	if in.oldTotals, err = in.old.keptTotals(); err == nil {
 		err = in.describe(plan)
 	}
 	if err != nil {
@@ -141,7 +139,7 @@ func (in *Install) Add(page Page) error {
 func (in *Install) take(old *walker, key, value []byte, present bool) (err error) {
 	if contains(savedRange, key) {
 		if sp, is := cutTotalKey(key); is {
-			in.totals[sp] = decodeSum(value)
+			in.totals[sp] = decodeTotal(value)
 		} else if bytes.Equal(key, savedKey) {
 			in.index, _, err = decodeSaved(value)
 		}
@@ -161,14 +159,14 @@ func (in *Install) take(old *walker, key, value []byte, present bool) (err error
 	}
 	in.deleteOldKeys(old, key)
 	c.passed = append(append(c.passed[:0], key...), 0)
-	// A space without a total is written even where it is the same, so that our own history shows it as changed.
 	same := old.reach(key) && bytes.Equal(old.it.Key(), key) && bytes.Equal(old.it.Value(), value)
-	if !same || !c.hasTotal {
+	if !same {
 		in.write(key, value, true)
 	}
-	if c.hasTotal && isDataKey(key) {
-		c.sum = c.sum.Plus(SumOf(key[dataPrefixBytes:], value))
-		in.warmth.add(key, value, !same, false)
+	if c.how == replaced && isDataKey(key) {
+		if c.sum = c.sum.Plus(SumOf(key[dataPrefixBytes:], value)); c.cached {
+			in.warmth.add(key, value, !same, false)
+		}
 	}
 	return nil
 }
@@ -197,7 +195,7 @@ func (in *Install) patch(key, value []byte, present bool) error {
 	if in.space.sum = in.space.sum.Minus(before).Plus(after); after != before {
 		in.write(key, value, present)
 	}
-	if present {
+	if present && in.space.cached {
 		in.warmth.add(key, value, true, !in.warmth.passes)
 	}
 	return nil
@@ -213,11 +211,7 @@ func (in *Install) oldSum(key []byte) (Sum, error) {
 
 func (in *Install) write(key, value []byte, present bool) {
 	in.warmth.forget(key)
-	if t := in.tableFor(key); present {
-		t.set(key, value)
-	} else {
-		t.delete(key)
-	}
+	in.tableFor(key).change(key, value, present)
 }
 
 func (in *Install) tableFor(key []byte) *table {
@@ -275,22 +269,24 @@ func (in *Install) beginSpace(old *walker, sp SpaceID, how treatment) error {
 		wasCopy, in.spaces = in.spaces[0].isCopy, in.spaces[1:]
 	}
 	c := &newSpace{id: sp, how: how, passed: arrivalKey(sp), apart: how == replacedByCopy || how == replaced && wasCopy}
-	_, c.hasTotal = in.totals[sp]
+	c.cached = in.totals[sp].claimed
+	oldTotal, hadTotal := in.oldTotals[sp]
+	_, spared := slices.BinarySearch(in.spared, sp)
 	switch how {
 	case unchanged, patched:
-		c.sum = in.oldTotals[sp]
+		c.sum = oldTotal.Sum
 	case replacedByCopy:
 		in.copies = append(in.copies, sp)
 	case replaced:
 		in.owned = append(in.owned, sp)
 	}
-	if how == patched && !c.hasTotal {
-		return fmt.Errorf("%w: a patch can't be checked", ErrBadPage)
+	if !hadTotal && (how == patched || how == unchanged && !spared) {
+		return fmt.Errorf("%w: a space can't be checked", ErrBadPage)
 	}
 	if in.space = c; c.apart {
 		in.nextTable()
 	}
-	in.warmth.begin(sp, how, c.hasTotal)
+	in.warmth.begin(sp, how, c.cached)
 	if how == patched {
 		_, err := in.oldPairs.seek(dataRange(sp, nil).Start)
 		return in.store.failAsDamaged(err)
@@ -313,10 +309,10 @@ func (in *Install) endSpace(old *walker) error {
 	if c.apart {
 		in.nextTable()
 	}
-	total := in.totals[c.id]
+	total := in.totals[c.id].Sum
 	delete(in.totals, c.id)
 	switch in.space = nil; {
-	case !c.hasTotal || c.sum == total:
+	case c.sum == total:
 	case c.how == patched:
 		in.wrong = append(in.wrong, c.id)
 	default:
@@ -330,11 +326,10 @@ func (in *Install) dropSpace(old *walker) {
 	gone := in.spaces[0]
 	in.spaces = in.spaces[1:]
 	_, spared := slices.BinarySearch(in.spared, gone.id)
-	_, hadTotal := in.oldTotals[gone.id]
 	_, hasTotal := in.totals[gone.id]
 	switch keys := spaceRange(gone.id); {
 	case spared:
-	case gone.isCopy || hadTotal && !hasTotal: // a service's space is never used again
+	case gone.isCopy || in.oldTotals[gone.id].claimed && !hasTotal: // a service's space is never used again
 		in.tableFor(keys.Start).deleteRange(keys)
 		if in.dropped = append(in.dropped, gone.id); gone.isCopy {
 			in.copies = append(in.copies, gone.id) // it may be fetched again, so its name must stay until it is cut out
@@ -354,7 +349,7 @@ func (in *Install) end(old *walker) error {
 		in.dropSpace(old)
 	}
 	for _, sp := range slices.Sorted(maps.Keys(in.totals)) {
-		if in.totals[sp] != (Sum{}) {
+		if in.totals[sp].Sum != (Sum{}) {
 			return fmt.Errorf("%w: space %x is missing", ErrWrongState, sp)
 		}
 	}

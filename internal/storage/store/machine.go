@@ -25,6 +25,7 @@ type machine struct {
 	owns         []SpaceID           // since the last cut
 	tracked      []Tracked
 	running      *Checkpoint
+	ownWrites    uint64 // see own.go
 }
 
 type part struct {
@@ -95,6 +96,7 @@ func (in *part) fetch(p place, sp SpaceID, key []byte) ([]byte, bool) {
 
 // Set writes a value for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Set(sp SpaceID, key, value []byte) {
+	s.noteWrite(sp, key, value, true)
 	in := s.partOf(sp)
 	in.cache.write(in.cache.find(sp, key), sp, key, value, 0, false, false)
 }
@@ -108,12 +110,14 @@ func (s *Store) SetSummed(sp SpaceID, key, value []byte, sum Sum) {
 // Insert is Set for a key that is known to have no value. If it is deleted before the next checkpoint,
 // it never reaches the disk.
 func (s *Store) Insert(sp SpaceID, key, value []byte) {
+	s.noteWrite(sp, key, value, true)
 	in := s.partOf(sp)
 	in.cache.write(in.cache.find(sp, key), sp, key, value, 0, false, true)
 }
 
 // Unset is Delete for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Unset(sp SpaceID, key []byte) {
+	s.noteWrite(sp, key, nil, false)
 	in := s.partOf(sp)
 	if p := in.cache.find(sp, key); in.cache.mustDelete(p, sp) {
 		in.cache.write(p, sp, key, nil, 0, true, false)
@@ -127,6 +131,7 @@ const deletionBytes = 512
 // both until a compaction has dropped them, so they count toward Dirty. That bounds what can pile up in the cache,
 // and in the checkpoints that have yet to be compacted.
 func (s *Store) Remove(sp SpaceID, key []byte, size int) {
+	s.noteWrite(sp, key, nil, false)
 	c := s.partOf(sp).cache
 	p := c.find(sp, key)
 	if p.record == nil || !p.absent && !(c.isDirty(p.record) && p.kind == unborn) {

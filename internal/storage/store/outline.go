@@ -9,12 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// An outline is what the receiver of a delta says of its own checkpoint, as pairs in order:
-//
-//   - The heading of each space that has a total, with that total. Its keys that have been written lately follow, with digests.
-//   - The heading of each large space that has none and has not been written lately, with no value.
-//
-// Any other space is to be sent whole.
+// An outline is what the receiver of a delta says of its own checkpoint, as pairs in order: the heading of each space that has a
+// total, with that total, and then its keys that have been written lately, with digests. Any other space is to be sent whole.
 type outline struct {
 	pairs  []byte
 	starts []int // of each
@@ -76,14 +72,9 @@ func (in *Install) describe(plan Plan) (err error) {
 			switch in.spaces = append(in.spaces, oldSpace{sp, isCopy}); {
 			case isCopy || slices.Contains(plan.Whole, sp):
 			case hasTotal:
-				in.outline.add(heading(sp), encodeSum(total))
+				in.outline.add(heading(sp), encodeSum(total.Sum))
 				if failure = in.noteArrival(written, sp); failure == nil {
 					failure = in.outline.addKeys(written, sp)
-				}
-			case plan.Since != 0 && exceeds(it, sp, plan.SmallBytes):
-				var touched bool
-				if touched, failure = written.touches(sp); !touched {
-					in.outline.add(heading(sp), nil)
 				}
 			}
 			if it.Error() != nil {
@@ -123,13 +114,4 @@ func (o *outline) addKeys(written *merger, sp SpaceID) error {
 		o.add(key, digestOf(value, present))
 		return true
 	})
-}
-
-// exceeds reports whether the space at whose start an iterator is has more than so many bytes.
-func exceeds(it *pebble.Iterator, sp SpaceID, size int) bool {
-	keys := spaceRange(sp)
-	for ok := true; ok && size >= 0 && contains(keys, it.Key()); ok = it.Next() {
-		size -= len(it.Key()) + len(it.Value())
-	}
-	return size < 0
 }

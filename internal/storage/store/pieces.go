@@ -36,14 +36,15 @@ func pieceKey(pile uint16, id uint64, offset int) []byte {
 // Attach adds piles to a checkpoint, in the order of their numbers. Their data must not change until Write returns.
 func (c *Checkpoint) Attach(piles []Pile) { c.piles = piles }
 
-func (p *Pile) write(t *table) {
+func (p *Pile) write(t *table, n *census) {
+	n.begin(pileSpace(p.Number))
 	for _, piece := range p.Changes {
 		at := min(len(piece.Data), piece.OldBytes) / pieceChunkBytes * pieceChunkBytes
 		for ; at < max(len(piece.Data), piece.OldBytes); at += pieceChunkBytes {
 			if key := pieceKey(p.Number, piece.ID, at); at < len(piece.Data) {
-				t.set(key, piece.Data[at:min(at+pieceChunkBytes, len(piece.Data))])
+				n.write(t, key, piece.Data[at:min(at+pieceChunkBytes, len(piece.Data))], true)
 			} else {
-				t.delete(key)
+				n.write(t, key, nil, false)
 			}
 		}
 	}

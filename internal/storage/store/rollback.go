@@ -1,9 +1,12 @@
 package store
 
-import "cmp"
+import (
+	"cmp"
+	"maps"
+)
 
-// RollBack is [Store.Rewind] for a caller that has no reason to doubt its memory: the cache keeps what the disk has too, of the spaces
-// that have totals. A busy group's entries take nearly twice as long with an empty cache. See journal/a-warm-catch-up.md.
+// RollBack is [Store.Rewind] for a caller that has no reason to doubt its memory: the cache keeps what the disk has too, of
+// services. A busy group's entries take nearly twice as long with an empty cache. See journal/a-warm-catch-up.md.
 func (s *Store) RollBack() error {
 	_, err := s.rollBack()
 	return err
@@ -11,7 +14,7 @@ func (s *Store) RollBack() error {
 
 // rollBack returns how many more keys of each such space the cache would need, to have half of them.
 func (s *Store) rollBack() (lacking map[SpaceID]int64, err error) {
-	totals, err := s.savedTotals()
+	totals, err := s.claimedTotals()
 	if err != nil {
 		return nil, cmp.Or(s.Rewind(), err)
 	}
@@ -45,13 +48,15 @@ func (s *Store) rollBack() (lacking map[SpaceID]int64, err error) {
 	return lacking, nil
 }
 
-func (s *Store) savedTotals() (map[SpaceID]Sum, error) {
+func (s *Store) claimedTotals() (map[SpaceID]keptTotal, error) {
 	snapshot, err := s.pin(sharedRange, false)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	return snapshot.Totals()
+	totals, err := snapshot.keptTotals()
+	maps.DeleteFunc(totals, func(_ SpaceID, t keptTotal) bool { return !t.claimed })
+	return totals, err
 }
 
 // keepClean forgets all writes that the disk may lack, and all other spaces than these. It counts the records that each has left.

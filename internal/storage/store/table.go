@@ -65,6 +65,14 @@ func (t *table) delete(key []byte) {
 	}
 }
 
+func (t *table) change(key, value []byte, present bool) {
+	if present {
+		t.set(key, value)
+	} else {
+		t.delete(key)
+	}
+}
+
 func (t *table) deleteRange(r pebble.KeyRange) {
 	if t.ready() {
 		t.err = t.writer.DeleteRange(r.Start, r.End)

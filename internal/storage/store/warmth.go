@@ -19,11 +19,11 @@ type warmth struct {
 const creditPerChange = 8 << 10
 
 // begin is told how each space is sent, before its pairs.
-func (w *warmth) begin(sp SpaceID, how treatment, hasTotal bool) {
+func (w *warmth) begin(sp SpaceID, how treatment, isService bool) {
 	c := w.store.partOf(sp).cache
 	w.passes = how == patched && w.lacking[sp] > 0 && w.credit > 0
 	switch {
-	case hasTotal && (how == replaced || w.passes): // each of its pairs is going to be added
+	case isService && (how == replaced || w.passes): // each of its pairs is going to be added
 		c.uncached[sp] = &uncached{all: true}
 	case how >= replaced:
 		delete(c.uncached, sp)

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/protocol/control"
@@ -50,7 +49,7 @@ func Key(space byte, numbers ...uint64) []byte {
 // NamedKey makes a key of a name.
 func NamedKey[T string | []byte](space byte, name T) []byte { return append([]byte{space}, name...) }
 
-// A Store keeps the registry's records in the store, and mixes each write into the state hash that replicas compare.
+// A Store keeps the registry's records in the store.
 type Store struct {
 	env     *machine.Env
 	written *int64 // the total that is charged to the disks' credit
@@ -65,7 +64,6 @@ func spaceOf(k []byte) store.SpaceID { return store.SpaceID(k[0]) }
 func (s Store) PutBytes(k, value []byte) {
 	s.env.Store.Set(spaceOf(k), k, value)
 	*s.written += int64(len(k) + len(value))
-	s.env.AddToHash(xxh3.HashSeed(value, xxh3.Hash(k)))
 }
 
 // Put stores a record.

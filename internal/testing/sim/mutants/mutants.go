@@ -173,7 +173,7 @@ var mutants = []mutant{
 	}}},
 	{"install-without-the-totals", []edit{{
 		"internal/storage/store/install.go",
-		"case !c.hasTotal || c.sum == total:",
+		"case c.sum == total:",
 		"case true:",
 	}}},
 	{"install-in-two-steps", []edit{{
@@ -188,8 +188,8 @@ var mutants = []mutant{
 	}}},
 	{"drop-a-space-that-is-only-empty", []edit{{
 		"internal/storage/store/install.go",
-		"case gone.isCopy || hadTotal && !hasTotal:",
-		"case gone.isCopy || hadTotal || !hasTotal:",
+		"in.oldTotals[gone.id].claimed && !hasTotal:",
+		"!hasTotal:",
 	}}},
 	{"skip-fsync", []edit{{
 		"internal/storage/wal/disk.go",
