@@ -113,7 +113,6 @@ func (d *deltas) reaches() uint64 {
 func (d *deltas) noteEnd() {
 	if d.taking {
 		d.taking = false
-		d.r.node.ExpectState(false) // if something else has ended the fetch
 		if d.senderLost && !d.installed {
 			d.gauge.Interrupted(d.r.world.Elapsed(), d.takenAt)
 		} else {
@@ -180,14 +179,10 @@ func (d *deltas) onOffer(offer catchup.Offer) {
 	r.cfg.Event("delta begun")
 	backlog, began := d.backlog, r.world.Elapsed()
 	d.taking, d.takenAt, d.hold, d.installed, d.senderLost = true, began, offer.Hold, false, false
-	r.node.ExpectState(true)
 	r.recovery.reopenState("state opened after a delta", func(done func()) {
 		d.receiver.Fetch(offer, backlog, func(result catchup.Result) {
 			d.report(result, r.world.Elapsed()-began)
-			r.control.Do(func() {
-				d.senderLost = errors.Is(result.Err, catchup.ErrLost)
-				r.node.ExpectState(false)
-			})
+			r.control.Do(func() { d.senderLost = errors.Is(result.Err, catchup.ErrLost) })
 			done()
 		})
 	})
@@ -198,7 +193,6 @@ func (d *deltas) onInstalled(index uint64) {
 	d.r.cfg.Event("delta installed")
 	d.installed = true
 	d.r.node.SetSavedState(index)
-	d.r.node.ExpectState(false)
 }
 
 // report may be called from any lane.

@@ -54,10 +54,6 @@ func endOf(m *pb.Message) uint64 { return m.GetIndex() + uint64(len(m.Entries)) 
 
 func (n *Node) sendRation(to int) {
 	p := &n.peers[to]
-	if p.expectsState && n.rations() {
-		p.help = help{} // or the helper would be blamed
-		return
-	}
 	for len(p.waiting) > 0 && p.owed <= 0 {
 		m := p.waiting[0]
 		bytes := int64(entryBytes(m))

@@ -110,26 +110,25 @@ type peer struct {
 	deaf      bool   // it has campaigned since it last answered us, so it may not hear us
 
 	// While we lead:
-	id           uint64 // under which raft tracks it
-	fence        uint64 // the entry whose safety will admit it, if it is recovering
-	fencedAt     time.Duration
-	answeredAt   time.Duration // an append or a heartbeat
-	sentAt       time.Duration // the same
-	beaten       bool          // it was sent an empty envelope when keepPromise last ran
-	flowing      bool          // its last response accepted an append
-	batched      bool          // it gets its entries in batches
-	keepsUp      bool          // it has taken several entries in the last tick, and so needs no heartbeat
-	paired       bool          // see relays.go
-	via          int           // the one of its pair that is sent the appends of both
-	dawdledAt    time.Duration
-	dawdles      float64     // the ticks at which it has, which fade
-	held         *pb.Message // an append that has been kept back
-	heldBytes    int
-	awaited      uint64 // see AwaitCommit
-	toldCommit   uint64
-	expectsState bool   // see skip.go
-	skippedAt    int    // the tick at which its log was last told to skip
-	hashed       uint64 // the last entry of which it has sent a hash
+	id         uint64 // under which raft tracks it
+	fence      uint64 // the entry whose safety will admit it, if it is recovering
+	fencedAt   time.Duration
+	answeredAt time.Duration // an append or a heartbeat
+	sentAt     time.Duration // the same
+	beaten     bool          // it was sent an empty envelope when keepPromise last ran
+	flowing    bool          // its last response accepted an append
+	batched    bool          // it gets its entries in batches
+	keepsUp    bool          // it has taken several entries in the last tick, and so needs no heartbeat
+	paired     bool          // see relays.go
+	via        int           // the one of its pair that is sent the appends of both
+	dawdledAt  time.Duration
+	dawdles    float64     // the ticks at which it has, which fade
+	held       *pb.Message // an append that has been kept back
+	heldBytes  int
+	awaited    uint64 // see AwaitCommit
+	toldCommit uint64
+	skippedAt  int    // the tick at which its log was last told to skip
+	hashed     uint64 // the last entry of which it has sent a hash
 	backfill
 	intake
 }

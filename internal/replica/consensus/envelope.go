@@ -22,7 +22,6 @@ type envelope struct {
 	beat     uint64      // from a leader: its term, if the envelope only says that it is there
 	awaited  uint64      // to a leader: see AwaitCommit
 	state    uint64      // to a leader: see skip.go
-	expects  bool        // likewise
 	hashes   []StateHash // to a leader
 	message  *pb.Message
 }
@@ -40,7 +39,7 @@ func (e *envelope) parts() (head, rest []byte) {
 	b = wire.Bool(wire.Uint(wire.Uint(b, e.seen.Term), e.seen.Index), e.begun)
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor)
 	b = wire.Uint(wire.Bool(b, e.promised), e.beat)
-	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, e.awaited), e.state), e.expects), len(e.hashes))
+	b = wire.Uint(wire.Uint(wire.Uint(b, e.awaited), e.state), len(e.hashes))
 	for _, h := range e.hashes {
 		b = wire.Uint(wire.Fixed(wire.Uint(b, h.Index), h.Hash), h.Term)
 	}
@@ -81,7 +80,7 @@ func decodeEnvelope(content []byte) (envelope, error) {
 		},
 		roster: grid.ReadRoster(&r), seen: grid.LogEnd{Term: r.Uint(), Index: r.Uint()}, begun: r.Bool(),
 		toLife: r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(),
-		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(), expects: r.Bool(),
+		promised: r.Bool(), beat: r.Uint(), awaited: r.Uint(), state: r.Uint(),
 	}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
 		e.hashes = append(e.hashes, StateHash{r.Uint(), r.Fixed(), r.Uint()})

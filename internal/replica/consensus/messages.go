@@ -56,7 +56,7 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 		}
 	} else if n.lead == voterID(to) {
 		e.awaited, e.hashes, n.hashes = n.awaited, n.hashes, n.hashes[:0]
-		e.state, e.expects = n.stateBeyondLog(), n.state.expected
+		e.state = n.stateBeyondLog()
 	}
 	return e
 }

@@ -8,20 +8,11 @@ import (
 // So it tells the leader of that state, and is given a new base there, as if it were behind the leader's log. The base is no later than
 // the stable index (stable.go), nor than the state on its disk, so the log continues that state at every moment.
 //
-// While it is fetching that state, a leader that rations old entries (backfill.go) sends it none.
+// While it fetches that state it is sent old entries as ever, since the group may need its vote long before it has finished.
 
 // ownState is what a follower knows of the state on its disk.
 type ownState struct {
-	saved    uint64 // the index of one that no machine has opened yet
-	expected bool
-}
-
-// ExpectState says whether a peer's state is being fetched, which would make old entries useless.
-func (n *Node) ExpectState(expected bool) {
-	changed := expected != n.state.expected
-	if n.state.expected = expected; changed && n.following() {
-		n.tellLeader()
-	}
+	saved uint64 // the index of one that no machine has opened yet
 }
 
 // SetSavedState tells the node of a peer's state that has reached the disk.
@@ -38,7 +29,7 @@ func (n *Node) stateBeyondLog() uint64 {
 // skip answers a follower that has such a state. Raft takes the snapshot for one that was delayed, and learns from the answer.
 func (n *Node) skip(to int, e *envelope) {
 	p, index := &n.peers[to], min(e.state, n.Stable(), n.commit)
-	if p.expectsState = e.expects; index == 0 || !n.Leading() || p.skippedAt == n.ticks || !n.Limits.CaughtUpEntries.Exceeded(index-min(index, n.matches()[to])) {
+	if index == 0 || !n.Leading() || p.skippedAt == n.ticks || !n.Limits.CaughtUpEntries.Exceeded(index-min(index, n.matches()[to])) {
 		return
 	}
 	if term, ok := n.Log.Term(index); ok {
