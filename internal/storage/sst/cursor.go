@@ -120,13 +120,13 @@ func (c *Cursor) take(found bool, err error) error {
 		switch kind := l.key[end]; {
 		case kind&obsoleteBit != 0:
 			continue
-		case kind != kindSet:
+		case kind == kindDelete || kind == kindDeleteSized || kind == kindSetWithDelete:
 			c.Value, c.Present = l.value, kind == kindSetWithDelete
-		case len(l.value) > 0 && l.value[0]&elsewhereBits == 0:
+		case kind == kindSet && len(l.value) > 0 && l.value[0]&elsewhereBits == 0:
 			c.Value, c.Present = l.value[1:], true
 		default:
 			c.Key = nil
-			return fmt.Errorf("%w: a value", ErrMalformed)
+			return fmt.Errorf("%w: a value, or its kind", ErrMalformed)
 		}
 		c.Key = l.key[:end:end]
 		return nil

@@ -47,6 +47,7 @@ const (
 	kindDeleteRange   = 15
 	kindSeparator     = 17
 	kindSetWithDelete = 18
+	kindDeleteSized   = 23
 	obsoleteBit       = 64 // of a kind: a newer entry of the same table hides this one
 
 	separatorTag = 1<<64 - 1<<8 | kindSeparator
