@@ -206,10 +206,20 @@ func (r *Replica) tally(index uint64) (t tally) {
 	return t
 }
 
+// tellServerVerified tells the server how far our state may be given away. An earlier build's is in doubt while a peer's differs, whatever that
+// build has verified (see machine.Build.inherit). A copy of it would only vote with it.
+func (r *Replica) tellServerVerified() {
+	index := r.state.verification.verified.index
+	if _, differing := r.state.inquiry.differing(); len(differing) > 0 && index <= r.cfg.Upgrade.View().Since {
+		index = 0
+	}
+	r.server.Confirm(index)
+}
+
 // weighAnswers tells the server how far our state may be given away, and reports a dispute.
 func (r *Replica) weighAnswers() {
 	q := &r.state.inquiry
-	r.server.Confirm(r.state.verification.verified.index)
+	r.tellServerVerified()
 
 	before := q.dispute
 	q.dispute = ""

@@ -200,7 +200,7 @@ func (r *Replica) release() {
 	g := &r.state.verification
 	g.gate.open(g.verified.index)
 	if (r.state.inquiry.open || len(r.state.tasks.Offers) > 0) && !r.state.restoring {
-		r.server.Confirm(g.verified.index)
+		r.tellServerVerified()
 	}
 	if index := g.cut; index != 0 && index <= g.verified.index {
 		generation := r.state.generation
