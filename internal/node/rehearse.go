@@ -98,7 +98,8 @@ func copyState(from, to string, tables bool) error {
 		source, target := filepath.Join(from, name), filepath.Join(to, name)
 		isTable := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
 		switch {
-		case entry.IsDir() || isTable != tables || strings.HasSuffix(name, ".staged") || strings.HasSuffix(name, store.IncrementSuffix) || strings.HasSuffix(name, store.HistorySuffix):
+		case entry.IsDir() || isTable != tables || strings.HasSuffix(name, ".staged") || strings.HasSuffix(name, store.IncrementSuffix) || strings.HasSuffix(name, store.HistorySuffix) ||
+			strings.HasSuffix(name, store.FetchedSuffix):
 			continue
 		case tables:
 			err = linkTable(source, target)

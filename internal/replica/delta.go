@@ -28,7 +28,9 @@ type deltas struct {
 	commitAt time.Duration
 	seeking  atomic.Bool // the receiver has yet to take the last tick's ask
 	stuck    stuck
-	unstuck  int // times in a row, since it was last level
+	unstuck  int           // times in a row, since it was last level or got further with a delta
+	fetched  int64         // the most that it has had of one, since it last had nothing
+	wantedAt time.Duration // when it last had a use for that
 
 	// From when an offer is taken until the machine runs again:
 	taking     bool
@@ -40,22 +42,23 @@ type deltas struct {
 
 // stuck describes a follower that can't run the log from its present state.
 type stuck struct {
-	generation int
-	since      time.Duration // or 0
-	atLeast    uint64        // the index from which it could
-	spurned    bool
+	generation   int
+	since        time.Duration // or 0
+	seekingSince time.Duration // later, if it could not ask at first
+	atLeast      uint64        // the index from which it could
+	spurned      bool
 }
 
 func newDeltas(r *Replica) *deltas {
 	l := &r.cfg.Limits.CatchUp
-	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}, retention: catchup.Retention{Limits: l}}
+	d := &deltas{r: r, gauge: catchup.Gauge{Limits: l}, retention: catchup.Retention{Limits: l}, wantedAt: r.world.Elapsed()}
 	d.sender = &catchup.Sender{
 		Store: r.store, World: r.world, Lane: chargedLane{r.server.Lane, r, budget.CatchUp}, Limits: l,
 		NeedCheckpoint: r.applier.needCheckpoint, Audits: r.cfg.AuditsDeltas,
 	}
 	d.receiver = &catchup.Receiver{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, Store: r.store, World: r.world, Lane: r.pull, Limits: l, PageBytes: r.cfg.PageBytes,
-		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event,
+		Offered: func(offer catchup.Offer) { r.control.Do(func() { d.onOffer(offer) }) }, Cached: r.provideMemory, Event: r.cfg.Event, Audits: r.cfg.AuditsDeltas,
 		Spurned:   func() { r.control.Do(func() { d.stuck.spurned = true }) },
 		Installed: func(index uint64) { r.control.Do(func() { d.onInstalled(index) }) },
 	}
@@ -81,10 +84,10 @@ func (d *deltas) tick() {
 	case !d.mayTakePart():
 		return
 	case d.isStuck():
-		// A whole state comes faster for its size, needs no room beside the old one, and outlives its sender.
+		// A whole state comes faster for its size, and needs no room beside the old one.
 		ask.Lag, ask.AtLeast = 0, max(ask.AtLeast, d.stuck.atLeast)
 		ask.WholeBytes = min(r.disk.storedBytes/2, r.space.Usage().Spare(diskspace.Copy)/2)
-		backlog = r.cfg.Limits.CatchUp.Memory.Get()
+		backlog = r.cfg.Limits.CatchUp.Absence.Get() // there is no replay to lose to
 	case lag == 0 || d.wouldWasteCopies(ask.WholeBytes/2):
 		if r.node.Trusted() && r.fit() {
 			d.unstuck = 0
@@ -93,7 +96,7 @@ func (d *deltas) tick() {
 	case s.awaited != 0: // if its link is what is slow, a delta gains nothing, and its copies' sources won't keep them for ever
 		backlog = min(backlog, r.cfg.Limits.CatchUp.Patience.Get())
 	}
-	d.backlog = backlog
+	d.backlog, d.wantedAt = backlog, now
 	if !d.seeking.Swap(true) { // or a slow lane would have time for nothing else
 		d.receiver.Lane.Do(func() {
 			d.seeking.Store(false)
@@ -112,7 +115,7 @@ func (d *deltas) reaches() uint64 {
 
 func (d *deltas) noteEnd() {
 	if d.taking {
-		d.taking = false
+		d.taking, d.wantedAt = false, d.r.world.Elapsed()
 		if d.senderLost && !d.installed {
 			d.gauge.Interrupted(d.r.world.Elapsed(), d.takenAt)
 		} else {
@@ -136,24 +139,38 @@ func (d *deltas) wouldWasteCopies(much int64) bool {
 // mayUnstick is asked for as long as the machine can't go on, unless from an index. It is false once the state has to be dropped for that.
 func (d *deltas) mayUnstick(atLeast uint64) bool {
 	r, l, now := d.r, &d.r.cfg.Limits.CatchUp, d.r.world.Elapsed()
+	fetched := r.store.FetchedBytes()
 	if d.noteEnd(); !d.isStuck() {
-		d.stuck = stuck{generation: r.state.generation, since: max(1, now)}
-		d.unstuck++
+		d.stuck = stuck{generation: r.state.generation, since: max(1, now), seekingSince: now}
+		if d.unstuck++; fetched > d.fetched {
+			d.unstuck, d.fetched = 1, fetched
+		}
 	}
 	d.stuck.atLeast = atLeast
-	worthKeeping := !l.SmallState.Undercut(r.disk.storedBytes) && !l.StuckTries.Exceeded(d.unstuck)
-	return worthKeeping && d.mayTakePart() && !d.stuck.spurned && !d.gauge.Failed(now) && !l.Patience.Reached((now-d.stuck.since)/2)
+	// Just after a start it knows neither its state's size nor its leader, and that is no reason to drop the state.
+	measured := r.disk.credit != nil || r.disk.storedBytes > 0
+	if !measured {
+		r.measureDisk()
+	}
+	worthKeeping := !(measured && l.SmallState.Undercut(r.disk.storedBytes)) && !l.StuckTries.Exceeded(d.unstuck)
+	if fetched > 0 && !r.known.Known && !r.cfg.Limits.Transfer.ImageTimeout.Reached(now-d.stuck.since) {
+		d.stuck.seekingSince = now // half of a delta outlasts a cut link for as long as half of a whole state does
+	}
+	hopeful := fetched > 0 || !d.stuck.spurned && !d.gauge.Failed(now)
+	return worthKeeping && d.isInOrder() && hopeful && !l.Patience.Reached((now-d.stuck.seekingSince)/2)
 }
 
 func (d *deltas) isStuck() bool {
 	return d.stuck.since != 0 && d.stuck.generation == d.r.state.generation
 }
 
-// mayTakePart is true of a follower with a state and a disk that are in order.
-func (d *deltas) mayTakePart() bool {
+func (d *deltas) mayTakePart() bool { return d.r.known.Known && d.isInOrder() }
+
+// isInOrder is true of a follower with a state and a disk that are.
+func (d *deltas) isInOrder() bool {
 	r := d.r
 	_, differing := r.state.inquiry.differing()
-	return r.cfg.HistoryBytes > 0 && r.cfg.Replicas > 2 && r.leader == nil && r.known.Known && !r.leaving &&
+	return r.cfg.HistoryBytes > 0 && r.cfg.Replicas > 2 && r.leader == nil && !r.leaving &&
 		!r.state.restoring && r.state.halted == nil && len(differing) == 0 && !r.space.Usage().Low()
 }
 
@@ -162,7 +179,16 @@ func (d *deltas) forgetHistory() {
 	r := d.r
 	upTo := d.retention.Step(r.world.Elapsed(), catchup.Holdings{
 		Checkpoint: r.state.checkpoint, Commit: r.node.Commit(), Floor: r.node.Floor(), Freed: r.store.LastFreed(), Large: r.disk.storedBytes > r.cfg.HistoryBytes,
+		CutOff: !r.known.Known,
 	})
+	if !r.known.Known {
+		d.wantedAt = r.world.Elapsed()
+	}
+	if r.store.FetchedBytes() == 0 {
+		d.fetched = 0
+	} else if !d.taking && (r.space.Usage().Low() || r.cfg.Limits.CatchUp.Memory.Reached(r.world.Elapsed()-d.wantedAt)) {
+		d.receiver.Lane.Do(d.receiver.Forget)
+	}
 	if r.cfg.HistoryBytes > 0 { // changes are worth keeping while they are smaller than the state
 		r.store.SetHistoryBytes(max(r.cfg.HistoryBytes, r.disk.storedBytes))
 	}

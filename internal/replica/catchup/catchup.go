@@ -6,13 +6,16 @@
 //  1. A [Gauge] finds that the follower is behind, and its [Receiver] asks the other followers in turn. The leader takes no part.
 //  2. One of them cuts a checkpoint, and its [Sender] offers that.
 //  3. The follower stops its machine, and fetches what has changed since its own last checkpoint (store.Delta).
-//  4. It checks each service against the checkpoint's total, and installs all in one step (store.Install).
+//  4. It checks each space against the checkpoint's total, and installs all in one step (store.Install).
 //  5. Its log skips to the new state, but no further than the stable index (consensus/skip.go).
 //
 // One that is stuck asks too: it is behind the leader's log, or has missed a copy that nobody has any more. Only if that fails does it
 // drop its state, and fetch a whole one (transfer/catchup.go).
 //
-// Until step 4 its disk is untouched, so whatever fails, it opens its old checkpoint again and replays the log. Checkpoints are
+// A delta lies beside the old state, and its sender can free nothing meanwhile. Those two may be a majority, so either ends it before its
+// disk is low. What has been fetched is kept for the next attempt, with whichever peer (store/fetched.go).
+//
+// Until step 4 its state is untouched, so whatever fails, it opens its old checkpoint again and replays the log. Checkpoints are
 // written only once a majority has verified them, so the disk has a whole, verified state at every moment. The follower forgets
 // nothing of its log, so one that counted goes on counting, and one that didn't is admitted by the usual rule.
 //
@@ -69,7 +72,7 @@ func (m Message) Ask() (Ask, bool) {
 	r := wire.Read(m.body)
 	a := Ask{
 		Now: grid.Time(r.Uint()), Lag: time.Duration(r.Uint()), AtLeast: r.Uint(), Stable: r.Uint(),
-		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), sampled: r.Bool(),
+		oldest: r.Uint(), saved: r.Uint(), WholeBytes: int64(r.Uint()), roomBytes: int64(r.Uint()), sampled: r.Bool(),
 	}
 	return a, m.kind == kindAsk && r.Err() == nil
 }
@@ -100,12 +103,13 @@ type Ask struct {
 	WholeBytes int64         // the most that it would fetch of services that are sent whole, for want of a history
 
 	oldest, saved uint64 // the ends of its store's history
+	roomBytes     int64  // the largest delta that its disk can take
 	sampled       bool   // no peer has such a history, so it will judge a larger state by its sample
 }
 
 func (a Ask) encode() []byte {
 	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, a.Now), a.Lag), a.AtLeast), a.Stable), a.oldest), a.saved)
-	return wire.Bool(wire.Uint(b, a.WholeBytes), a.sampled)
+	return wire.Bool(wire.Uint(wire.Uint(b, a.WholeBytes), a.roomBytes), a.sampled)
 }
 
 // commonStart returns the last checkpoint of a sender's history that lies within a receiver's, or 0.
@@ -168,6 +172,7 @@ type fetch struct {
 	pageBytes int
 	from      []byte
 	outline   store.Page
+	held      []byte // see store.Install.Held
 }
 
 // These bound what a peer can ask for.
@@ -178,14 +183,14 @@ const (
 
 func (f fetch) frame(nonce uint64) []byte {
 	head := wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, f.number), f.since), f.pages), f.pageBytes)
-	return frame(kindFetch, nonce, wire.Bytes(wire.Bytes(head, f.from), f.outline.Next), f.outline.Pairs)
+	return frame(kindFetch, nonce, wire.Bytes(wire.Bytes(wire.Bytes(head, f.from), f.held), f.outline.Next), f.outline.Pairs)
 }
 
 func decodeFetch(body []byte) (fetch, bool) {
 	r := wire.Read(body)
 	f := fetch{
 		number: r.Uint(), since: r.Uint(), pages: int(min(r.Uint(), maxPages)), pageBytes: int(min(r.Uint(), maxPageBytes)), from: keyOrNil(r.Bytes()),
-		outline: store.Page{Next: keyOrNil(r.Bytes()), Pairs: r.Rest()},
+		held: r.Bytes(), outline: store.Page{Next: keyOrNil(r.Bytes()), Pairs: r.Rest()},
 	}
 	return f, r.Err() == nil
 }
@@ -195,16 +200,17 @@ type page struct {
 	fetch uint64 // its number
 	last  bool   // of that fetch's
 	from  []byte
+	same  []byte // see store.Abridge
 	store.Page
 }
 
 func (p page) frame(nonce uint64) []byte {
-	return frame(kindPage, nonce, wire.Bytes(wire.Bytes(wire.Bool(wire.Uint(nil, p.fetch), p.last), p.from), p.Next), p.Pairs)
+	return frame(kindPage, nonce, wire.Bytes(wire.Bytes(wire.Bytes(wire.Bool(wire.Uint(nil, p.fetch), p.last), p.from), p.same), p.Next), p.Pairs)
 }
 
 func decodePage(body []byte) (page, bool) {
 	r := wire.Read(body)
-	p := page{fetch: r.Uint(), last: r.Bool(), from: keyOrNil(r.Bytes()), Page: store.Page{Next: keyOrNil(r.Bytes()), Pairs: r.Rest()}}
+	p := page{fetch: r.Uint(), last: r.Bool(), from: keyOrNil(r.Bytes()), same: r.Bytes(), Page: store.Page{Next: keyOrNil(r.Bytes()), Pairs: r.Rest()}}
 	return p, r.Err() == nil
 }
 

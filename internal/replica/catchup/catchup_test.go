@@ -110,10 +110,10 @@ func TestAStateIsOfferedOnlyOnceItsTakeoversAreStable(t *testing.T) {
 
 func TestALargeStateIsOfferedOnlyIfItsChangesAreKnown(t *testing.T) {
 	answer, facts := answerer(t), Facts{Index: 20, Saved: 20, StateBytes: 1 << 30}
-	if k := answer(1, Ask{oldest: 5, saved: 10, WholeBytes: 1 << 20}, facts); k != kindRefusal {
+	if k := answer(1, Ask{oldest: 5, saved: 10, WholeBytes: 1 << 20, roomBytes: 1 << 40}, facts); k != kindRefusal {
 		t.Errorf("without a history, the answer is %d", k)
 	}
-	if k := answer(1, Ask{oldest: 5, saved: 10, WholeBytes: 1 << 30}, facts); k != kindOffer {
+	if k := answer(1, Ask{oldest: 5, saved: 10, WholeBytes: 1 << 30, roomBytes: 1 << 40}, facts); k != kindOffer {
 		t.Errorf("if the replay would take longer still, the answer is %d", k)
 	}
 }

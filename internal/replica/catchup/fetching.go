@@ -17,6 +17,7 @@ var ErrLost = errors.New("the peer has fallen silent, or its connection has brok
 var (
 	errRefused = errors.New("the peer no longer offers its state")
 	errSlow    = errors.New("the log could have been replayed by now")
+	errNoRoom  = fmt.Errorf("%w for the peer's changes beside the old state", store.ErrNoSpace)
 )
 
 // A Result is how a catch-up has ended.
@@ -94,6 +95,9 @@ func (f *fetching) start(begin func(store.Plan) (*store.Install, error)) {
 		f.finish(err)
 		return
 	}
+	if f.Store.FetchedBytes() > 0 {
+		f.Event("delta resumed")
+	}
 	f.install, f.earliest, f.heardAt = install, f.number+1, f.World.Elapsed() // the peer has owed nothing meanwhile
 	f.wait = f.Limits.Silence.Get() + f.roundTrips()
 	f.fetchMore()
@@ -102,7 +106,8 @@ func (f *fetching) start(begin func(store.Plan) (*store.Install, error)) {
 func (f *fetching) fetchMore() {
 	next, _ := f.install.Next()
 	f.number, f.sentAt = f.number+1, f.World.Elapsed()
-	more := fetch{f.number, f.plan.Since, f.pages, f.PageBytes, next, f.install.Outline(f.PageBytes)}
+	more := fetch{number: f.number, since: f.plan.Since, pages: f.pages, pageBytes: f.PageBytes, from: next, outline: f.install.Outline(f.PageBytes)}
+	more.held = f.install.Held(&more.outline, f.pages*f.PageBytes, f.PageBytes)
 	f.send(grid.Bulk, more.frame(f.nonce))
 }
 
@@ -156,12 +161,19 @@ func (f *fetching) receive(m Message) {
 }
 
 func (f *fetching) add(p page) {
-	err := f.install.Add(p.Page)
+	pairs, err := f.install.Expand(p.Pairs, p.same)
+	if err == nil {
+		err = f.install.Add(store.Page{Pairs: pairs, Next: p.Next})
+	}
 	f.result.Bytes, f.heardAt = f.result.Bytes+int64(len(p.Pairs)), f.World.Elapsed()
 	f.Cached()
 	switch _, complete := f.install.Next(); {
 	case err != nil:
 		f.finish(err)
+	case f.install.Index() != f.offer.Index:
+		f.finish(fmt.Errorf("%w: it is of another checkpoint than was offered", store.ErrBadPage))
+	case f.install.Bytes() > f.roomBytes(max(f.install.Bytes(), f.Store.FetchedBytes())):
+		f.finish(errNoRoom)
 	case !complete:
 		if p.last && p.fetch == f.number {
 			f.widen()
@@ -195,12 +207,12 @@ func (f *fetching) land() {
 		return
 	}
 	f.Event("delta followed by another")
-	f.renewing, f.nonce, f.ask = true, f.World.Random(), Ask{AtLeast: f.offer.Index + 1, oldest: f.offer.Index, saved: f.offer.Index}
+	f.renewing, f.nonce, f.ask = true, f.World.Random(), Ask{AtLeast: f.offer.Index + 1, oldest: f.offer.Index, saved: f.offer.Index, roomBytes: f.roomBytes(0)}
 	f.send(grid.Urgent, frame(kindAsk, f.nonce, f.ask.encode()))
 }
 
 func (f *fetching) checkAudit() {
-	if f.offer.audit == 0 {
+	if !f.Audits || f.offer.audit == 0 {
 		return
 	}
 	snapshot, err := f.Store.Pin()
@@ -209,7 +221,7 @@ func (f *fetching) checkAudit() {
 	}
 	defer snapshot.Close()
 	if got := audit(snapshot, f.offer.spared); got != 0 && got != f.offer.audit {
-		panic(fmt.Sprintf("catchup: %v has installed another state at index %d than %v has offered", f.Self, f.offer.Index, f.node()))
+		f.Event("delta installed another state")
 	}
 }
 
@@ -217,6 +229,9 @@ func (f *fetching) finish(err error) {
 	f.end()
 	if f.close(); err != nil {
 		f.peer++
+	}
+	if errors.Is(err, store.ErrNoSpace) {
+		f.Store.ForgetFetched()
 	}
 	f.result.Err = err
 	f.done(f.result)

@@ -28,6 +28,8 @@ type Receiver struct {
 	// Cached is called when the cache has grown.
 	Cached func()
 	Event  func(name string)
+	// Audits is as [Sender.Audits]. A state that differs is only reported, as an event.
+	Audits bool
 
 	// GroupStands says that nothing is being committed. Then another round would bring nothing, and calls may be waiting for this replica.
 	GroupStands atomic.Bool
@@ -69,6 +71,7 @@ func (r *Receiver) Seek(ask Ask) {
 	}
 	r.soughtAt = now
 	ask.oldest, ask.saved, ask.sampled = history[0], history[len(history)-1], r.sampled
+	ask.roomBytes = r.roomBytes(r.Store.FetchedBytes())
 	r.ask = ask
 	switch {
 	case r.stage == idle:
@@ -77,6 +80,16 @@ func (r *Receiver) Seek(ask Ask) {
 		r.turn()
 	default:
 		r.send(grid.Urgent, frame(kindAsk, r.nonce, r.ask.encode()))
+	}
+}
+
+// roomBytes returns how large a delta may be, of which the disk has so much already. It leaves as much again for its compaction.
+func (r *Receiver) roomBytes(taken int64) int64 { return max(0, r.Store.SpareBytes()/2+taken/2) }
+
+// Forget deletes what unfinished deltas have left, unless one is being fetched.
+func (r *Receiver) Forget() {
+	if r.stage != taking {
+		r.Store.ForgetFetched()
 	}
 }
 
@@ -167,7 +180,7 @@ func (r *Receiver) worthFetching(offer Offer) bool {
 	}
 	defer own.Close()
 	totals, err := own.Totals()
-	return err == nil && offer.sample.differingBytes(totals) <= r.ask.WholeBytes
+	return err == nil && offer.sample.differingBytes(totals) <= min(r.ask.WholeBytes, r.ask.roomBytes)
 }
 
 // keepsCopies is false of a state that lacks a copy which we have. A move may have been committed on our word that we do.

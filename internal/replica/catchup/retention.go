@@ -31,6 +31,7 @@ type Holdings struct {
 	Commit     uint64
 	Floor      uint64 // that every replica's log reaches
 	Freed      uint64 // the last checkpoint that has dropped a space. The history may hold that service, whose room is due back (D36)
+	CutOff     bool   // it knows no leader, so it may be the one that is away, whatever its last figures say
 	Large      bool   // the state is worth more than the least history. A smaller one is sooner sent whole
 }
 
@@ -43,7 +44,7 @@ func (k *Retention) Step(now time.Duration, h Holdings) (upTo uint64) {
 	if n := len(k.saved); n == 0 || k.saved[n-1].index < h.Checkpoint {
 		k.saved = append(k.saved, savedAt{h.Checkpoint, now})
 	}
-	if h.Floor >= k.last.Commit {
+	if h.Floor >= k.last.Commit && !h.CutOff {
 		if k.Limits.Lag.Exceeded(now - k.levelAt) {
 			k.heldUntil = now + memory.Get()
 		}
@@ -53,7 +54,7 @@ func (k *Retention) Step(now time.Duration, h Holdings) (upTo uint64) {
 	}
 	k.last = h
 	from := k.from
-	if !h.Large || now < k.unheldUntil || k.Limits.Absence.Exceeded(now-from) {
+	if !h.Large || now < k.unheldUntil && !h.CutOff || k.Limits.Absence.Exceeded(now-from) {
 		from = now
 	}
 	for len(k.saved) > 1 && memory.Reached(from-k.saved[1].at) {

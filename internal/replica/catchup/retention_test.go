@@ -39,3 +39,17 @@ func TestHowMuchHistoryIsKept(t *testing.T) {
 		}
 	}
 }
+
+// P4317. Its last figures say that all replicas are level.
+func TestAFollowerThatIsCutOffKeepsItsLastChanges(t *testing.T) {
+	for _, cutAt := range []uint64{50, 200} { // the first is soon after its start
+		k, upTo := Retention{Limits: &limits.Default().CatchUp}, uint64(0)
+		for second := uint64(1); second <= cutAt+120; second++ {
+			last := min(second, cutAt)
+			upTo = max(upTo, k.Step(time.Duration(second)*time.Second, Holdings{Checkpoint: last, Commit: last, Floor: last, CutOff: second > cutAt, Large: true}))
+		}
+		if upTo != cutAt-35 {
+			t.Errorf("cut off at %d, it has forgotten the changes up to %d", cutAt, upTo)
+		}
+	}
+}

@@ -13,9 +13,9 @@ import (
 // samplePoints are spread evenly over a state's bytes.
 const samplePoints = 64
 
-// A sample has the services at those points, so a large one may be in it many times.
+// A sample has the spaces at those points, so a large one may be in it many times.
 type sample struct {
-	bytes   int64 // of all services
+	bytes   int64 // of all spaces
 	spaces  []store.SpaceID
 	digests []uint64
 }

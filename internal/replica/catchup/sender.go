@@ -91,11 +91,16 @@ func (s *Sender) Asked(from grid.NodeID, m Message, facts Facts) {
 	}
 }
 
-// worthSending is false of a large state whose changes are not known, until the receiver has tried all its peers.
+// worthSending is false of changes that the receiver has no room for, and of a large state whose changes are not known, until the receiver has tried all its peers.
 func (s *Sender) worthSending(m Message, facts Facts) bool {
 	ask, _ := m.Ask()
 	history, err := s.Store.History()
-	return err == nil && (commonStart(history, ask.oldest, ask.saved) != 0 || facts.StateBytes <= ask.WholeBytes || ask.sampled)
+	if err != nil {
+		return false
+	} else if since := commonStart(history, ask.oldest, ask.saved); since != 0 {
+		return min(s.Store.HistoryBytesSince(since), facts.StateBytes) <= ask.roomBytes
+	}
+	return facts.StateBytes <= min(ask.WholeBytes, ask.roomBytes) || ask.sampled
 }
 
 func (s *Sender) begin(from grid.NodeID, m Message, facts Facts) {
@@ -140,11 +145,14 @@ func audit(snapshot *store.Snapshot, spared []store.SpaceID) uint64 {
 	return sum.Digest | 1
 }
 
+// diskIsLow ends a session, whose checkpoint keeps compactions from freeing anything.
+func (s *Sender) diskIsLow() bool { return s.Store.SpareBytes() < 0 }
+
 func (s *Sender) expireLater(c *session) {
 	s.Lane.After(s.Limits.Patience.Get()/2, func() {
 		switch {
 		case s.session != c:
-		case s.Limits.Patience.Reached(s.World.Elapsed() - c.heardAt):
+		case s.Limits.Patience.Reached(s.World.Elapsed()-c.heardAt) || s.diskIsLow():
 			s.Close()
 		default:
 			s.expireLater(c)
@@ -178,12 +186,15 @@ func (s *Sender) sendPage(c *session, f fetch) {
 	}
 	world.Hurry(s.World) // its group has no slack until the peer is level
 	read, err := c.read(f)
-	if err != nil {
+	p := page{fetch: f.number, from: f.from, Page: read}
+	if err == nil {
+		p.Pairs, p.same, err = store.Abridge(read.Pairs, f.held)
+	}
+	if err != nil || s.diskIsLow() {
 		s.Refuse(c.peer, Message{nonce: c.nonce})
 		s.Close()
 		return
 	}
-	p := page{fetch: f.number, from: f.from, Page: read}
 	f.pages, f.from, c.heardAt = f.pages-1, read.Next, s.World.Elapsed()
 	p.last = f.pages <= 0 || read.Next == nil || slices.Equal(read.Next, f.outline.Next)
 	s.World.Send(c.peer, grid.Bulk, p.frame(c.nonce))

@@ -12,7 +12,7 @@ import (
 )
 
 // adoptable are the endings of the files that nobody reads once they have been removed.
-var adoptable = []string{".sst", ".staged", ".segment", store.IncrementSuffix, store.HistorySuffix}
+var adoptable = []string{".sst", ".staged", ".segment", store.IncrementSuffix, store.HistorySuffix, store.FetchedSuffix}
 
 // minAdoptBytes bounds the number of files.
 const minAdoptBytes = 64 << 10

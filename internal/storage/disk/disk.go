@@ -117,7 +117,7 @@ func (d *disk) Unwrap() vfs.FS { return d.FS }
 
 // isTable also covers the files that a store clears away as it opens. Freeing those at once can take many seconds.
 func isTable(name string) bool {
-	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".staged")
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".staged") || strings.HasSuffix(name, store.FetchedSuffix)
 }
 
 func (d *disk) Remove(name string) error {

@@ -19,12 +19,16 @@ type twin struct {
 	*Store
 	fs    *vfs.MemFS
 	state map[SpaceID]map[string]string
+
+	diesAfter int // bytes of a delta, unless that is 0
 }
+
+var errDied = errors.New("the sender has died")
 
 // The totals of the spaces up to lastService are claimed, and the store counts the others.
 const lastService, lastSpace = 4, 7
 
-func newTwin(t *testing.T) *twin {
+func newTwin(t testing.TB) *twin {
 	w := &twin{fs: vfs.NewCrashableMem(), state: map[SpaceID]map[string]string{}}
 	for sp := SpaceID(1); sp <= lastSpace; sp++ {
 		w.state[sp] = map[string]string{}
@@ -33,7 +37,7 @@ func newTwin(t *testing.T) *twin {
 	return w
 }
 
-func (w *twin) open(t *testing.T, fs vfs.FS) {
+func (w *twin) open(t testing.TB, fs vfs.FS) {
 	s, err := Open(fs, "store", Options{CacheBytes: 4 << 20, BlockCacheBytes: 64 << 10, IngestBytes: 16 << 10, HistoryBytes: 64 << 20})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
@@ -56,7 +60,7 @@ func (w *twin) remove(sp SpaceID, key string) {
 	}
 }
 
-func (w *twin) save(t *testing.T, index uint64) {
+func (w *twin) save(t testing.TB, index uint64) {
 	var totals []Total
 	for sp, pairs := range w.state {
 		total := Total{Space: sp}
@@ -74,7 +78,7 @@ func (w *twin) save(t *testing.T, index uint64) {
 }
 
 // run applies the entries after one index and up to another. Each entry's writes depend only on the seed and its index.
-func (w *twin) run(t *testing.T, seed, after, upTo, saveEvery uint64) {
+func (w *twin) run(t testing.TB, seed, after, upTo, saveEvery uint64) {
 	for index := after + 1; index <= upTo; index++ {
 		rng := rand.New(rand.NewPCG(seed, index))
 		for sp := SpaceID(1); sp <= lastSpace; sp++ {
@@ -96,7 +100,7 @@ func (w *twin) run(t *testing.T, seed, after, upTo, saveEvery uint64) {
 	}
 }
 
-func (w *twin) sum(t *testing.T) Sum {
+func (w *twin) sum(t testing.TB) Sum {
 	snapshot, err := w.Pin()
 	must(t, err)
 	defer snapshot.Close()
@@ -121,9 +125,21 @@ func (w *twin) pull(in *Install, plan Plan) (size int, err error) {
 		return 0, err
 	}
 	for next, done := in.Next(); !done; next, done = in.Next() {
-		page, err := delta.ReadPage(next, in.Outline(200), 700)
+		if w.diesAfter > 0 && size >= w.diesAfter {
+			return size, errDied
+		}
+		outline := in.Outline(200)
+		held := in.Held(&outline, 1400, 200)
+		page, err := delta.ReadPage(next, outline, 700)
+		if err != nil {
+			return size, err
+		}
+		lacked, same, err := Abridge(page.Pairs, held)
+		if size += len(lacked) + len(same); err == nil {
+			page.Pairs, err = in.Expand(lacked, same)
+		}
 		if err == nil {
-			size, err = size+len(page.Pairs), in.Add(page)
+			err = in.Add(page)
 		}
 		if err != nil {
 			return size, err

@@ -227,6 +227,20 @@ func (s *Store) History() (indices []uint64, err error) {
 	return []uint64{saved}, err
 }
 
+// HistoryBytesSince returns the size of the history's tables after an index. A delta from there has no more, but for the spaces that it sends whole.
+func (s *Store) HistoryBytesSince(since uint64) (bytes int64) {
+	s.history.mu.Lock()
+	defer s.history.mu.Unlock()
+	for _, t := range s.history.steps {
+		for _, size := range t.sizes {
+			if t.to > since {
+				bytes += size
+			}
+		}
+	}
+	return bytes
+}
+
 // changesBetween returns, newest first, tables that have every key which was written after one index and up to a checkpoint.
 // They may have some that were written earlier. The files can go at any time, so a failure to read them is no damage to the store.
 func (s *Store) changesBetween(since, upTo uint64) (runs []run, err error) {

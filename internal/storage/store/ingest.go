@@ -141,7 +141,7 @@ func (s *Store) Restore(id ImageID) (*Ingest, error) {
 		}
 		return in, nil
 	}
-	if err := errors.Join(s.keepIncrements(nil, nil), s.trimHistory(allSteps)); err != nil { // the state that made them may have diverged
+	if err := errors.Join(s.keepIncrements(nil, nil), s.trimHistory(allSteps), s.forgetFetched()); err != nil { // the state that made them may have diverged
 		return nil, s.fail(err)
 	}
 	if err := s.unlistCopies(s.copies.list()); err != nil { // the peer may own them

@@ -47,6 +47,11 @@ type Install struct {
 	tables                 []*table // the first has the saved state
 	stretch                stretch
 	copies, owned, dropped []SpaceID
+	bytes                  int64 // of all changes
+
+	reusable []run  // the fetched tables that the changes have yet to pass, by their first keys
+	reuse    *reuse // or nil
+	failure  error  // to read one of those
 }
 
 type oldSpace struct {
@@ -93,11 +98,18 @@ func (s *Store) install(plan Plan, w warmth) (in *Install, err error) {
 		return nil, err
 	}
 	in.oldPairs = in.old.newMerger()
+	in.reusable = slices.SortedStableFunc(slices.Values(s.fetched.runs), func(a, b run) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
 	return in, nil
 }
 
 // Next returns the key at which the next page must start, and whether the last has come.
 func (in *Install) Next() (key []byte, done bool) { return in.next, in.done }
+
+// Index returns that of the peer's checkpoint, once the first page has come.
+func (in *Install) Index() uint64 { return in.index }
+
+// Bytes returns about how much of the disk the install has taken.
+func (in *Install) Bytes() int64 { return in.bytes }
 
 // Wrong returns the spaces whose changes have not led to their totals. Unless there are none, the delta must be fetched again.
 func (in *Install) Wrong() []SpaceID { return in.wrong }
@@ -127,7 +139,7 @@ func (in *Install) Add(page Page) error {
 			failure = in.end(old)
 		}
 	})
-	if err = cmp.Or(err, failure); err == nil {
+	if err = cmp.Or(err, failure, in.failure); err == nil {
 		in.next, in.done = bytes.Clone(page.Next), page.Next == nil
 	}
 	for _, t := range in.tables {
@@ -211,10 +223,13 @@ func (in *Install) oldSum(key []byte) (Sum, error) {
 
 func (in *Install) write(key, value []byte, present bool) {
 	in.warmth.forget(key)
-	in.tableFor(key).change(key, value, present)
+	if in.bytes += int64(len(key) + len(value)); !in.reuses(key, value, present) {
+		in.tableFor(key).change(key, value, present)
+	}
 }
 
 func (in *Install) tableFor(key []byte) *table {
+	in.writeReused()
 	if t := in.tables[len(in.tables)-1]; t.bytes >= in.store.ingestBytes || in.stretch.endsTable(t, key) {
 		in.nextTable()
 	}
@@ -222,8 +237,10 @@ func (in *Install) tableFor(key []byte) *table {
 }
 
 func (in *Install) nextTable() {
+	in.writeReused()
 	if t := in.tables[len(in.tables)-1]; hasFile(t) {
 		_ = t.finish() // the table keeps its error
+		in.store.keepFetched(t)
 		in.tables, in.stretch = append(in.tables, in.store.newTable(CategoryIngest)), stretch{}
 	}
 }
@@ -348,6 +365,7 @@ func (in *Install) end(old *walker) error {
 	for len(in.spaces) > 0 {
 		in.dropSpace(old)
 	}
+	in.writeReused()
 	for _, sp := range slices.Sorted(maps.Keys(in.totals)) {
 		if in.totals[sp].Sum != (Sum{}) {
 			return fmt.Errorf("%w: space %x is missing", ErrWrongState, sp)
@@ -387,11 +405,12 @@ func (in *Install) Land() error {
 	}
 	services := slices.DeleteFunc(slices.Clone(in.dropped), s.copies.has)
 	defer s.compactions.retry(len(in.dropped) > 0)
-	return s.fail(errors.Join(s.eraseCopies(in.dropped), s.reclaim(services)))
+	return s.fail(errors.Join(s.eraseCopies(in.dropped), s.reclaim(services), s.forgetFetched()))
 }
 
-// Close ends an install. Unless that has landed, it deletes its tables and empties the cache.
+// Close ends an install. Unless that has landed, it empties the cache, and leaves its finished tables to the next (fetched.go).
 func (in *Install) Close() {
+	in.endReuse()
 	in.closeOld()
 	for _, t := range in.tables {
 		t.discard()

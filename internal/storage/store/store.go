@@ -145,6 +145,7 @@ type Store struct {
 	copies     copies
 	increments increments
 	history    history
+	fetched    fetchedTables
 	leftovers  leftovers
 	warm       warmCaches
 
@@ -238,7 +239,7 @@ func (s *Store) open(o Options) error {
 	s.scheduler.Done()
 	s.lockstep = o.Lockstep != nil
 	s.keepLockstep()
-	if err := cmp.Or(s.loadIncrements(), s.loadHistory()); err != nil {
+	if err := cmp.Or(s.loadIncrements(), s.loadHistory(), s.loadFetched()); err != nil {
 		return err
 	}
 	id, _, restoring, err := s.readProgress(restoreKey)

@@ -31,16 +31,22 @@ type table struct {
 	writer   *sst.Writer // nil once it has ended
 	bytes    int
 	err      error
+
+	deletesRanges bool
 }
 
 func (s *Store) newTable(category vfs.DiskWriteCategory) *table {
 	return &table{store: s, category: category}
 }
 
+func (s *Store) stagedPath() string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%d%s", s.staged.Add(1), stagedSuffix))
+}
+
 func (t *table) ready() bool {
 	if t.path == "" {
 		s := t.store
-		t.path = s.fs.PathJoin(s.dir, fmt.Sprintf("%d%s", s.staged.Add(1), stagedSuffix))
+		t.path = s.stagedPath()
 		var f vfs.File
 		if f, t.err = s.fs.Create(t.path, t.category); t.err == nil {
 			t.file = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
@@ -75,7 +81,7 @@ func (t *table) change(key, value []byte, present bool) {
 
 func (t *table) deleteRange(r pebble.KeyRange) {
 	if t.ready() {
-		t.err = t.writer.DeleteRange(r.Start, r.End)
+		t.err, t.deletesRanges = t.writer.DeleteRange(r.Start, r.End), true
 	}
 }
 
