@@ -155,6 +155,9 @@ func (m *member) convert(from []int, _ grid.GroupID, s *store.Store, saved []byt
 	to := m.installed.build.set()[0]
 	s.Set(conversionSpace, key, []byte{byte(to)})
 	m.event("rollout: converted")
+	if m.inheritsWrongly {
+		m.inheritsWrongly, m.stray = false, stray{since: m.agent.View().Since + 1}
+	}
 	if m.convertsWrongly {
 		m.convertsWrongly, m.stray = false, stray{since: m.agent.View().Since + 1}
 		return saved, ^uint64(to), nil

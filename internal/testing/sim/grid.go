@@ -31,7 +31,8 @@ type group struct {
 
 	byteQuota int64 // of the metered tenant, after the last committed entry
 
-	wrongState bool // a scenario has changed a replica's pairs behind its back
+	wrongState   bool // a scenario has changed a replica's pairs behind its back
+	wrongHistory bool // a replica's history has been emptied
 
 	// For one that is retired as dead:
 	shunnedAt time.Duration // from when its services may have an heir, or 0

@@ -39,6 +39,7 @@ type member struct {
 	installed, backedUp installation   // on the disk, and on the backup
 	agent               *upgrade.Agent // of its last life
 	convertsWrongly     bool           // the next time
+	inheritsWrongly     bool           // a scenario has changed its own spaces, which the next build will notice
 
 	memory    replica.Memory // of its process
 	page      replica.Memory // the copy of that in its machine's memory

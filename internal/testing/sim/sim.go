@@ -80,7 +80,7 @@ func (s *simulation) runSetup() Result {
 	return s.play(func() {
 		s.boot()
 		s.compactLate()
-		if s.seed%4 == 3 {
+		if s.seed%4 == 3 || s.seeksDeltas() {
 			s.foundTenants()
 		}
 		s.deploy(s.setup.services)

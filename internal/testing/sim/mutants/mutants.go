@@ -163,8 +163,8 @@ var mutants = []mutant{
 	}}},
 	{"wait-for-a-delta-for-ever", []edit{{
 		"internal/replica/delta.go",
-		"return worthKeeping && d.mayTakePart() &&",
-		"return worthKeeping || d.mayTakePart() &&",
+		"return worthKeeping && d.isInOrder() &&",
+		"return worthKeeping || d.isInOrder() &&",
 	}}},
 	{"outline-no-keys", []edit{{
 		"internal/storage/store/outline.go",
@@ -190,6 +190,71 @@ var mutants = []mutant{
 		"internal/storage/store/install.go",
 		"in.oldTotals[gone.id].claimed && !hasTotal:",
 		"!hasTotal:",
+	}}},
+	{"leave-a-groups-own-spaces-without-totals", []edit{{
+		"internal/storage/store/census.go",
+		"n.sums[sp] != (Sum{}) {",
+		"false {",
+	}}},
+	{"check-only-services-in-a-delta", []edit{{
+		"internal/storage/store/install.go",
+		"case c.sum == total:",
+		"case c.sum == total || !c.cached:",
+	}}},
+	{"restore-a-space-that-has-no-total", []edit{{
+		"internal/storage/store/totals.go",
+		"case t.complete && bytes",
+		"case false && bytes",
+	}}},
+	{"inherit-a-state-unchecked", []edit{{
+		"internal/statemachine/machine/build.go",
+		"Mix(own, digest)",
+		"digest",
+	}}},
+	{"give-away-a-disputed-inheritance", []edit{{
+		"internal/replica/inquiry.go",
+		"len(differing) > 0 && index <=",
+		"len(differing) < 0 && index <=",
+	}}},
+	{"hash-none-of-the-groups-own-writes", []edit{{
+		"internal/statemachine/machine/machine.go",
+		"writes != 0 {",
+		"writes == 1 {",
+	}}},
+	{"skip-a-tenant-that-has-changed-back", []edit{{
+		"internal/statemachine/host/tenants.go",
+		"s != t.stored || t.touched",
+		"s != t.stored",
+	}}},
+	{"offer-a-delta-that-has-no-room", []edit{{
+		"internal/replica/catchup/sender.go",
+		"facts.StateBytes) <= ask.roomBytes",
+		"facts.StateBytes) >= 0",
+	}}},
+	{"fill-a-disk-with-a-delta", []edit{{
+		"internal/replica/catchup/fetching.go",
+		"case f.install.Bytes() > f.roomBytes(",
+		"case 0 > f.roomBytes(",
+	}}},
+	{"send-a-delta-from-a-low-disk", []edit{{
+		"internal/replica/catchup/sender.go",
+		"return s.Store.SpareBytes() < 0",
+		"return false",
+	}}},
+	{"keep-nothing-of-an-unfinished-delta", []edit{{
+		"internal/storage/store/install.go",
+		"\t\tin.store.keepFetched(t)\n",
+		"",
+	}}},
+	{"reuse-a-table-with-another-value", []edit{{
+		"internal/storage/store/fetched.go",
+		"present && !bytes.Equal(c.value, value) {",
+		"false {",
+	}}},
+	{"forget-the-history-while-cut-off", []edit{{
+		"internal/replica/delta.go",
+		"CutOff: !r.known.Known,",
+		"",
 	}}},
 	{"skip-fsync", []edit{{
 		"internal/storage/wal/disk.go",

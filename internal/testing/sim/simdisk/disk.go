@@ -178,6 +178,17 @@ func (d *Disk) Damage(r *rand.Rand) string {
 	return "log bit flipped"
 }
 
+// EmptyHistory leaves the files of the store's history their names, and nothing else.
+func (d *Disk) EmptyHistory() {
+	for _, name := range list(d.files, stateDir) {
+		if strings.HasSuffix(name, ".history") {
+			must(d.files.Remove(name)) // it may be a table's too
+			write(d.files, name, nil)
+		}
+	}
+	d.settle()
+}
+
 // Rot flips a bit in the middle of each of the store's tables. When that is noticed depends on Pebble's
 // goroutines, so a run with rot doesn't replay exactly.
 func (d *Disk) Rot() {
