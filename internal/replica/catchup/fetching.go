@@ -15,9 +15,10 @@ import (
 var ErrLost = errors.New("the peer has fallen silent, or its connection has broken")
 
 var (
-	errRefused = errors.New("the peer no longer offers its state")
-	errSlow    = errors.New("the log could have been replayed by now")
-	errNoRoom  = fmt.Errorf("%w for the peer's changes beside the old state", store.ErrNoSpace)
+	errRefused   = errors.New("the peer no longer offers its state")
+	errLacksCopy = errors.New("the peer's state lacks a copy that this replica has")
+	errSlow      = errors.New("the log could have been replayed by now")
+	errNoRoom    = fmt.Errorf("%w for the peer's changes beside the old state", store.ErrNoSpace)
 )
 
 // A Result is how a catch-up has ended.
@@ -68,6 +69,9 @@ func (r *Receiver) Fetch(offer Offer, backlog time.Duration, done func(Result)) 
 	r.stage, r.fetching, f.result.Peer = taking, f, r.node().Index
 	if r.lostNonce == r.nonce {
 		f.finish(cmp.Or(r.Store.RollBack(), ErrLost))
+		return
+	} else if !r.keepsCopies(offer) { // one may have been finished since the offer came
+		f.finish(cmp.Or(r.Store.RollBack(), errLacksCopy))
 		return
 	}
 	f.take(offer, r.heardAt, r.Store.Install)

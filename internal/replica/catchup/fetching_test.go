@@ -49,13 +49,18 @@ func onlyPage(t testing.TB) []byte {
 }
 
 // receive answers the ask of a follower at index 10 with the bodies of an offer and a page. It returns the index that it has been told is installed.
-func receive(t testing.TB, audits bool, offer, page []byte) (installed uint64, events []string) {
+func receive(t testing.TB, audits bool, offer, page []byte, beforeFetch ...func(*store.Store)) (installed uint64, events []string) {
 	life := simworld.New(1).NewLife(grid.NodeID{}, &simworld.Hardware{})
 	r := &Receiver{
 		Replicas: 3, Store: storeAt(t, 10), World: life, Lane: life.NewLane("pull", world.Background), Limits: &limits.Default().CatchUp, PageBytes: 1 << 10,
 		Spurned: func() {}, Cached: func() {}, Installed: func(index uint64) { installed = index }, Event: func(name string) { events = append(events, name) }, Audits: audits,
 	}
-	r.Offered = func(o Offer) { r.Fetch(o, time.Second, func(Result) {}) }
+	r.Offered = func(o Offer) {
+		for _, f := range beforeFetch {
+			f(r.Store)
+		}
+		r.Fetch(o, time.Second, func(Result) {})
+	}
 	defer r.Close()
 	r.Seek(Ask{})
 	r.Receive(r.node(), Message{kindOffer, r.nonce, offer})
@@ -79,6 +84,23 @@ func TestAnOffersAuditEndsNoProcess(t *testing.T) {
 func TestPagesOfAnotherCheckpointThanWasOfferedAreRefused(t *testing.T) {
 	if installed, _ := receive(t, false, Offer{Index: 30}.encode(), onlyPage(t)); installed != 0 {
 		t.Errorf("it has installed %d", installed)
+	}
+}
+
+// L5120
+func TestACopyThatIsFinishedJustAfterAnOfferIsKept(t *testing.T) {
+	const space = 7
+	installed, _ := receive(t, false, Offer{Index: 20, lacking: []store.SpaceID{space}}.encode(), onlyPage(t), func(s *store.Store) {
+		in, err := s.Ingest(space)
+		if err == nil {
+			err = in.Add(store.Page{Pairs: store.AppendPair(nil, []byte("key"), nil), Index: 5}, 5)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	if installed != 0 {
+		t.Error("it has installed a state without the copy")
 	}
 }
 
