@@ -172,7 +172,9 @@ func TestAStagedCopyThatIsLostOrDamagedIsFetchedAgainBeforeTheOrder(t *testing.T
 			m.damageLiveCopy(id)
 		}
 		fetched := s.countFetched(1)
-		s.await(3*waitLimit, func() string { return unless(*fetched > 3*900<<10, "the damage has not been found") })
+		s.await(3*waitLimit, func() string { // a page that is passed on counts twice, so the bytes alone don't show that all three have
+			return unless(*fetched > 3*900<<10 && s.reached["event: damaged copy erased"] >= 3, "the damage has not been found")
+		})
 		s.expect(s.reached["event: damaged copy erased"] == 3, "%d replicas have found the damage", s.reached["event: damaged copy erased"])
 		s.await(waitLimit, s.unreadyReplicas)
 		s.expect(s.move(mover, 1).Id == id, "the staged move was dropped")
