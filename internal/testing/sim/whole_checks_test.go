@@ -231,7 +231,12 @@ func TestAFollowerThatWasCutOffForMinutesIsSentOnlyWhatHasChanged(t *testing.T) 
 		s.leaveBehindTheLog(g, service, 2*time.Minute, func(m *member) func() {
 			s.awaitCheckpoint(m, service)
 			s.pass(time.Second)
-			return s.cutOff(m)
+			mend := s.cutOff(m)
+			return func() {
+				history, _ := m.replica.Holdings().Store.History()
+				s.expect(len(history) > 1, "its history is %v, so it needs a peer's checkpoint of that very index", history)
+				mend()
+			}
 		})
 		sent := s.countDeltas()
 		s.expectEvent("log rebased")
