@@ -161,6 +161,9 @@ func (b *backups) checkRestore(plot func(restored *simulation)) {
 		s.boot()
 		s.inheritServices(old, b.last)
 		plot(s)
+		if len(s.quotas.lastUnder) > 0 { // the backup may have a lowered quota, and the operator who would raise it is in the old universe
+			s.setByteQuota(ampleBytes, func() {})
+		}
 		s.conclude()
 	})
 	if old.count("backup restored"); result.Err != nil {
