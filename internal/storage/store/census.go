@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -40,7 +39,9 @@ func (c *Checkpoint) beginCensus() (*census, error) {
 		if !more {
 			break
 		}
-		n.begin(sp)
+		if _, known := n.sums[sp]; !known && !n.leavesOut(sp) && !n.isCopy(sp) {
+			n.sums[sp] = addUp(it, sp, nil)
+		}
 		from = spaceRange(sp).End
 	}
 	return n, nil
@@ -64,34 +65,39 @@ func (c *Checkpoint) takesOver(sp SpaceID) bool {
 	return owned
 }
 
-// begin comes before a space's changes.
-func (n *census) begin(sp SpaceID) {
-	if n.space, n.counts = sp, false; n.leavesOut(sp) || !n.ok() {
-		return
-	}
-	sum, known := n.sums[sp]
-	if dropped := n.checkpoint.rangeDrops[sp]; !known || len(dropped) > 0 {
-		var isCopy bool // a crash may have left it without a name
-		if sum, isCopy = addUp(n.old, sp, dropped); !n.ok() || isCopy && !n.checkpoint.takesOver(sp) {
-			return
-		}
+// isCopy finds a copy that a crash has left without its name.
+func (n *census) isCopy(sp SpaceID) bool {
+	if !n.ok() {
+		return true
 	}
 	n.old.SetBounds(nil, nil)
-	n.sums[sp], n.counts, n.wasEmpty = sum, true, sum.Keys == 0
+	return !n.checkpoint.takesOver(sp) && n.old.SeekPrefixGE(arrivalKey(sp)) || !n.ok()
+}
+
+// begin comes before a space's changes.
+func (n *census) begin(sp SpaceID) {
+	c := n.checkpoint
+	if n.space, n.counts = sp, !n.leavesOut(sp) && !n.isCopy(sp); !n.counts {
+		return
+	}
+	if dropped := c.rangeDrops[sp]; len(dropped) > 0 || c.takesOver(sp) {
+		if n.sums[sp] = addUp(n.old, sp, dropped); n.ok() {
+			n.old.SetBounds(nil, nil)
+		}
+	}
+	n.wasEmpty = n.sums[sp].Keys == 0
 }
 
 // addUp reads all of a space but some ranges.
-func addUp(it *pebble.Iterator, sp SpaceID, except []Range) (sum Sum, isCopy bool) {
-	keys := spaceRange(sp)
+func addUp(it *pebble.Iterator, sp SpaceID, except []Range) (sum Sum) {
+	keys := dataRange(sp, nil)
 	it.SetBounds(keys.Start, keys.End)
 	for ok := it.First(); ok; ok = it.Next() {
-		if _, own, isData := cutDataKey(it.Key()); isData && !anyHas(except, own) {
+		if own := it.Key()[dataPrefixBytes:]; !anyHas(except, own) {
 			sum = sum.Plus(SumOf(own, it.Value()))
-		} else if bytes.Equal(it.Key(), keys.Start) {
-			isCopy = true
 		}
 	}
-	return sum, isCopy
+	return sum
 }
 
 // write puts a change to the present space in a table. Each key may come once.

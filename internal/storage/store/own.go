@@ -46,8 +46,7 @@ func (s *Store) OwnDigest() (uint64, error) {
 		}
 		all = nil
 		for sp, more := firstSpace(it, savedRange.End); more && sp < ownSpacesEnd; sp, more = firstSpace(it, spaceRange(sp).End) {
-			sum, _ := addUp(it, sp, nil)
-			if add(sp, sum); it.Error() != nil {
+			if add(sp, addUp(it, sp, nil)); it.Error() != nil {
 				return
 			}
 		}
