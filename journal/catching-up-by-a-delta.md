@@ -35,7 +35,7 @@ Replicas cut checkpoints at different entries. A record that is made and removed
 
 - **A service's space is patched only if both checkpoints claim a total for it.** The receiver takes the old pairs' sums from its old total, adds the new ones, and compares. So a service never
   depends on a history being right. One that doesn't add up is sent again whole. A service that has left now keeps its total, or its old copy would be sent whole.
-- **Any other space is sent whole,** unless it is large and neither history has a key of it. That one case rests on the histories, and only the simulation checks it.
+- **Any other space was sent whole,** unless it was large and neither history had a key of it. That one case rested on the histories, and was wrong. Now [every space has a total](a-total-for-every-space.md).
 - **One ingest** takes the disk from its old checkpoint to the peer's. The log skips only afterwards, and no further than that state or the stable index.
 - **Copies.** One that has had none of the log's writes depends only on its source, so the receiver keeps its own, and a staged service is not sent. Any other comes from the sender, with the saved state that
   describes it. The receiver declines a state that lacks a copy which it holds, and a state is offered only once its takeovers are stable. The model shows what goes wrong without either rule.
@@ -173,6 +173,8 @@ At `3222afff`, on the quiet machine again, shortened, one run each unless there 
 Builds shortly before `a518d950` gave `lost-zone` 507, 661 and 582 ms, and `sick-leader` 246 to 353. The last of each was on a noisy host.
 
 ## What is left
+
+A delta has since been [bounded by both disks](bugs/L4014-a-delta-filled-two-disks.md), [resumes](resuming-a-delta.md), and [no longer holds the log back](bugs/S4103-a-delta-kept-its-follower-unadmitted.md).
 
 - A replay after a rollback is short and has nobody to ask, so [S1202](bugs/S1202-a-second-lost-leader-costs-a-replay.md) stays. [S963](bugs/S963-a-loaded-restart-outlasts-ten-seconds.md) is about commits, not replays.
 - `replica/readahead.go` stays, since it throws no half-fetched copy away. `transfer/catchup.go` stays for a state that is damaged or gone. `replica/catchup.go` stays for the replays that are left: on a low disk, and beside a backup or an export.
