@@ -17,7 +17,7 @@ The rule now: every space but a copy has a total in every checkpoint, and no del
 
 Only the last was built. A checkpoint of format 27 is read once for the totals that it lacks. The store's layout is the same but for more totals and one key that says they are complete, so its number stays.
 
-A copy of an arriving service has no total, since each replica's differs. It is sent whole or not at all, so no history can spoil it. The saved state is always sent whole, with its length.
+A copy of an arriving service has no total, since each replica's differs. It is sent whole or not at all, so no history can spoil it. The saved state has a sum too. At first it didn't, and `FuzzReceiver` installed one that was cut short within three seconds.
 
 ## What the hash covers
 

@@ -116,7 +116,7 @@ func (n *census) write(t *table, key, value []byte, present bool) {
 }
 
 // finish closes the census, and writes its totals with the claimed ones. An empty space needs none.
-func (n *census) finish(t *table) error {
+func (n *census) finish(t *table, saved Sum) error {
 	n.ok()
 	if err := cmp.Or(n.err, n.old.Close()); err != nil {
 		return err
@@ -133,6 +133,6 @@ func (n *census) finish(t *table) error {
 		}
 	}
 	writeClaims(^SpaceID(0))
-	t.set(completeKey, nil)
+	t.set(completeKey, encodeSum(saved))
 	return nil
 }

@@ -118,6 +118,7 @@ func TestADeltaSendsOnlyTheNewKeyOfASpaceThatIsNoServices(t *testing.T) {
 func TestNoCatchUpTakesAnySpaceThatThePeersDiskHasWrong(t *testing.T) {
 	for name, c := range map[string]struct{ key, value []byte }{
 		"another value":             {appendDataKey(nil, 6, []byte("head")), []byte("wrong")},
+		"another saved state":       {[]byte{tagSaved, 0, 0, 0, 0}, []byte("state 31")},
 		"a pair too few":            {appendDataKey(nil, 7, []byte("head")), nil},
 		"a space that has no total": {appendDataKey(nil, 8, []byte("head")), []byte("wrong")},
 	} {
@@ -127,6 +128,10 @@ func TestNoCatchUpTakesAnySpaceThatThePeersDiskHasWrong(t *testing.T) {
 			peer.run(t, 1, 0, 20, 10)
 			changeDisk(t, peer.Store, c.key, c.value)
 			peer.run(t, 1, 20, 30, 10) // which must not make it right
+
+			if c.key[0] == tagSaved { // each checkpoint replaces that
+				changeDisk(t, peer.Store, c.key, c.value)
+			}
 
 			in, err := behind.Install(Plan{})
 			must(t, err)

@@ -135,7 +135,7 @@ func (c *Checkpoint) write() error {
 			t.discard()
 		}
 	}()
-	c.writeState(tables[0])
+	saved := c.writeState(tables[0])
 	slices.SortFunc(c.totals, func(a, b Total) int { return cmp.Compare(a.Space, b.Space) })
 	slices.Sort(c.drops)
 	slices.Sort(c.owns)
@@ -185,7 +185,7 @@ func (c *Checkpoint) write() error {
 		tables = append(tables, s.newTable(CategoryCheckpoint))
 		p.write(tables[len(tables)-1], c.census)
 	}
-	if err := c.census.finish(tables[0]); err != nil {
+	if err := c.census.finish(tables[0], saved); err != nil {
 		return err
 	}
 	if err := s.finishAll(tables); err != nil { // before any has a second name, which would outlast a lack of space
@@ -218,12 +218,17 @@ func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
 	return slices.Compact(spaces)
 }
 
-func (c *Checkpoint) writeState(t *table) {
+// writeState returns the sum of the pairs that it has written.
+func (c *Checkpoint) writeState(t *table) (sum Sum) {
+	set := func(key, value []byte) {
+		t.set(key, value)
+		sum = sum.Plus(SumOf(key, value))
+	}
 	var length uint64
 	for _, part := range c.state {
 		length += uint64(len(part))
 	}
-	t.set(savedKey, be.AppendUint64(be.AppendUint64(nil, c.index), length))
+	set(savedKey, be.AppendUint64(be.AppendUint64(nil, c.index), length))
 
 	var number uint32
 	piece := make([]byte, 0, min(length, statePieceBytes))
@@ -232,11 +237,12 @@ func (c *Checkpoint) writeState(t *table) {
 			n := min(len(part), statePieceBytes-len(piece))
 			piece, part, length = append(piece, part[:n]...), part[n:], length-uint64(n)
 			if len(piece) == statePieceBytes || length == 0 {
-				t.set(be.AppendUint32([]byte{tagSaved}, number), piece)
+				set(be.AppendUint32([]byte{tagSaved}, number), piece)
 				piece, number = piece[:0], number+1
 			}
 		}
 	}
+	return sum
 }
 
 // A sortItem lets most comparisons be made without visiting the records.

@@ -39,6 +39,7 @@ type Install struct {
 	next   []byte
 	done   bool
 	landed bool
+	saved  savedTally
 	index  uint64                // of the new checkpoint
 	totals map[SpaceID]keptTotal // of its spaces that have yet to end. Any other must be empty, or a copy
 	space  *newSpace             // that the pages have reached, or nil
@@ -156,7 +157,7 @@ func (in *Install) take(old *walker, key, value []byte, present bool) (err error
 			in.index, _, err = decodeSaved(value)
 		}
 		in.tables[0].set(key, value)
-		return err
+		return cmp.Or(err, in.saved.add(key, value))
 	}
 	if sp, is := cutHeading(key); is && len(value) == 1 && treatment(value[0]) <= replacedByCopy {
 		return in.beginSpace(old, sp, treatment(value[0]))
@@ -370,6 +371,9 @@ func (in *Install) end(old *walker) error {
 		if in.totals[sp].Sum != (Sum{}) {
 			return fmt.Errorf("%w: space %x is missing", ErrWrongState, sp)
 		}
+	}
+	if !in.saved.complete {
+		return fmt.Errorf("%w: it has no total of its saved state", ErrBadPage)
 	}
 	if in.index <= in.old.index {
 		return fmt.Errorf("%w: its checkpoint is no later than ours", ErrBadPage)

@@ -14,7 +14,7 @@ import (
 //	1                 the last checkpoint's index, and the length of its state
 //	1 0 piece:3       that state, in pieces
 //	1 1 space:8       the total of a space, as of that checkpoint
-//	1 2               empty: every space that has pairs and is no copy has a total
+//	1 2               the sum of the pairs before the totals. It says that every space with pairs has a total, or is a copy
 //	2 space:8 0       the progress of the space's ingest
 //	2 space:8 0 0     empty: ranges of the space have been dropped
 //	2 space:8 0 0 0   only ever deleted: see Checkpoint.mustWiden

@@ -74,18 +74,37 @@ func encodeSum(s Sum) []byte { return wire.Int(wire.Int(wire.Fixed(nil, s.Digest
 // decodeSum gives a wrong sum for what is malformed.
 func decodeSum(value []byte) Sum { return decodeTotal(value).Sum }
 
+// A savedTally follows the keys that come before the spaces.
+type savedTally struct {
+	sum      Sum
+	complete bool // see completeKey. An earlier build's checkpoint isn't
+}
+
+func (t *savedTally) add(key, value []byte) error {
+	if bytes.Compare(key, totalsRange.Start) < 0 {
+		t.sum = t.sum.Plus(SumOf(key, value))
+	} else if bytes.Equal(key, completeKey) {
+		if t.complete = true; t.sum != decodeSum(value) {
+			return fmt.Errorf("%w: its saved state has %+v, not %+v", ErrWrongState, t.sum, decodeSum(value))
+		}
+	}
+	return nil
+}
+
 // A tally follows the keys of a restore, in order.
 type tally struct {
-	due      []Total // of the spaces that have yet to end
-	sum      Sum     // of the first of those, so far
-	complete bool    // no other space may have pairs, unless it is a copy. An earlier build's checkpoint doesn't say so
-	copyEnd  []byte  // the key at which the last copy ends
+	due     []Total    // of the spaces that have yet to end
+	sum     Sum        // of the first of those, so far
+	saved   savedTally // once that is complete, no other space may have pairs unless it is a copy
+	copyEnd []byte     // the key at which the last copy ends
 }
 
 func (t *tally) add(key, value []byte) error {
 	if sp, is := cutTotalKey(key); is {
 		t.due = append(t.due, Total{sp, decodeSum(value)})
 		return nil
+	} else if contains(savedRange, key) {
+		return t.saved.add(key, value)
 	}
 	if err := t.reach(key); err != nil {
 		return err
@@ -95,7 +114,7 @@ func (t *tally) add(key, value []byte) error {
 		t.noteRecord(key)
 	case len(t.due) > 0 && t.due[0].Space == sp:
 		t.sum = t.sum.Plus(SumOf(own, value))
-	case t.complete && bytes.Compare(key, t.copyEnd) >= 0:
+	case t.saved.complete && bytes.Compare(key, t.copyEnd) >= 0:
 		return fmt.Errorf("%w: space %x has pairs, and should be empty", ErrWrongState, sp)
 	}
 	return nil
@@ -105,7 +124,6 @@ func (t *tally) noteRecord(key []byte) {
 	if sp, in := spaceOfKey(key); in && bytes.Equal(key, arrivalKey(sp)) {
 		t.copyEnd = spaceRange(sp).End
 	}
-	t.complete = t.complete || bytes.Equal(key, completeKey)
 }
 
 // reach checks the spaces that end before a key, or for nil all of them.
@@ -132,8 +150,8 @@ func (s *Store) readTally(next []byte) (t tally, err error) {
 	if it.First() && bytes.Equal(it.Key(), tallyKey) {
 		t.sum = decodeSum(it.Value())
 	}
-	for ok := it.SeekGE(totalsRange.Start); ok && bytes.Compare(it.Key(), minKey(next, totalsRange.End)) < 0; ok = it.Next() {
-		t.noteRecord(it.Key())
+	for ok := it.SeekGE(savedKey); ok && bytes.Compare(it.Key(), minKey(next, totalsRange.End)) < 0; ok = it.Next() {
+		_ = t.saved.add(it.Key(), it.Value()) // it has passed once
 		if sp, is := cutTotalKey(it.Key()); is && !endsBefore(sp, next) {
 			t.due = append(t.due, Total{sp, decodeSum(it.Value())})
 		}

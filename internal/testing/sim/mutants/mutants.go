@@ -203,7 +203,7 @@ var mutants = []mutant{
 	}}},
 	{"restore-a-space-that-has-no-total", []edit{{
 		"internal/storage/store/totals.go",
-		"case t.complete && bytes",
+		"case t.saved.complete && bytes",
 		"case false && bytes",
 	}}},
 	{"inherit-a-state-unchecked", []edit{{
