@@ -352,6 +352,16 @@ func TestOpenRefuses(t *testing.T) {
 	}
 }
 
+func TestAStoreOfTheFormerFormatIsOpenedAndMarkedAnew(t *testing.T) {
+	fs := vfs.NewMem()
+	must(t, openSmall(t, fs).Close())
+	must(t, fs.Rename("store/"+formatName, "store/"+formerFormat))
+	must(t, openSmall(t, fs).Close())
+	if names, _ := fs.List("store"); !slices.Contains(names, formatName) || slices.Contains(names, formerFormat) {
+		t.Errorf("the folder has %v", names)
+	}
+}
+
 func TestLargeStateOnRealDisk(t *testing.T) {
 	dir := t.TempDir()
 	s, err := Open(vfs.Default, dir, Options{})

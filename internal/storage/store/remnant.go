@@ -11,6 +11,6 @@ import (
 func Remnant(fs vfs.FS, dir string) bool {
 	names, err := fs.List(dir)
 	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
-		return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, formatPrefix) && name != formatName
+		return strings.HasPrefix(name, "MANIFEST") || isOtherFormat(name)
 	})
 }

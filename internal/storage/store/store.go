@@ -54,7 +54,9 @@ var (
 // The format's version is the name of an empty file, which can't be half written.
 const (
 	formatPrefix  = "store-format-"
-	formatVersion = 6
+	formatVersion = 7
+	// formerFormat lacks the totals of the spaces that are no service's, which its next checkpoint adds: see census.go.
+	formerFormat = formatPrefix + "6"
 )
 
 var formatName = fmt.Sprint(formatPrefix, formatVersion)
@@ -261,7 +263,7 @@ func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
 // prepareDir checks or records the format, lists the copies, and deletes the tables that a crash left unfinished.
 func (s *Store) prepareDir(names []string) error {
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatName {
+		if isOtherFormat(name) {
 			return fmt.Errorf("%w: %s", ErrFormat, name)
 		}
 	}
@@ -278,7 +280,15 @@ func (s *Store) prepareDir(names []string) error {
 		}
 	}
 	s.copies.load(names)
-	return syncUpward(s.fs, s.dir)
+	if err := syncUpward(s.fs, s.dir); err != nil || !slices.Contains(names, formerFormat) {
+		return err
+	}
+	return s.fs.Remove(s.fs.PathJoin(s.dir, formerFormat))
+}
+
+// isOtherFormat reports whether a file's name marks a store that this build can't open.
+func isOtherFormat(name string) bool {
+	return strings.HasPrefix(name, formatPrefix) && name != formatName && name != formerFormat
 }
 
 func createEmpty(fsys vfs.FS, path string, category vfs.DiskWriteCategory) error {
