@@ -165,6 +165,8 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [runners-and-keepers](runners-and-keepers.md): three replicas run a busy group's entries and four take deltas, or a leader runs none. Both were built and rejected.
 - [a-warm-catch-up](a-warm-catch-up.md): a delta and a rollback keep the clean part of the cache.
+- [a-total-for-every-space](a-total-for-every-space.md): a catch-up checks all that it installs, and a rollout finds a state that is wrong already.
+- [resuming-a-delta](resuming-a-delta.md): an interrupted delta's tables serve the next, from any peer.
 - [catching-up-by-a-delta](catching-up-by-a-delta.md): a follower that is far behind takes a peer's changes, and doesn't run the log.
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [catching-up-in-spare-time](catching-up-in-spare-time.md): why calls waited for seconds when a lost zone came back.

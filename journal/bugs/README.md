@@ -15,6 +15,17 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L981](L981-a-rollback-kept-a-lost-entrys-word.md): a rollback kept what a lost entry had called verified.
 - [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
 
+## A delta believed what it couldn't check, or was weaker than a replay
+
+- [L4000](L4000-a-delta-left-a-tenants-record-stale.md): a delta left a tenant's record stale, under the right hash.
+- [L4001](L4001-an-emptied-history-spoiled-a-peer.md): one follower's emptied history gave another a wrong state.
+- [L4014](L4014-a-delta-filled-two-disks.md): a delta filled two disks, and calls were rejected.
+- [L5120](L5120-a-delta-could-replace-a-finished-copy.md): a delta could replace a copy that had just been finished.
+- [S4103](S4103-a-delta-kept-its-follower-unadmitted.md): a long delta kept its follower from voting.
+- [P4315](P4315-an-interrupted-delta-began-anew.md): an interrupted delta began anew.
+- [P4316](P4316-one-deploy-sent-all-modules.md): one deploy made a delta send all modules.
+- [P4317](P4317-a-cut-off-follower-forgot-its-history.md): a follower that was cut off forgot its history.
+
 ## A result depended on the machine, the build or a trial run
 
 - [S4123](S4123-a-stored-module-became-invalid.md): a module that an earlier release had stored became invalid.
