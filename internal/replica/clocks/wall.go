@@ -206,7 +206,9 @@ func (c *Leader) WallChange() time.Duration {
 }
 
 // HasLoggedTime is false until the log has about the time that the leader finds. After an outage it first has the time at which that began.
-func (c *Leader) HasLoggedTime() bool { return c.wall.logged != 0 && !c.limits.MaxDrift.Exceeded(c.WallChange()) }
+func (c *Leader) HasLoggedTime() bool {
+	return c.wall.logged != 0 && !c.limits.MaxDrift.Exceeded(c.WallChange())
+}
 
 // WallTime returns the group's wall time, or 0 if this leader has not logged it yet.
 func (c *Leader) WallTime() grid.Time {
