@@ -36,6 +36,8 @@ func (g *bench) ready(id grid.ServiceID, stage control.Ready_Stage) {
 
 func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
 	g := withWritersLeaving(t, a, b)
+	g.observations = &control.Observations{Reachable: []uint32{1}}
+	g.apply(machine.Inputs{}.Ack(1, g.host.env.Streams.Mark(1)))
 	for n := range uint64(100) {
 		g.clientOf(a, 1, n+2, nil)
 		g.clientOf(b, 1, n+2, nil)
@@ -57,6 +59,41 @@ func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
 	}
 	if more, earned := backlog()-before, 500*defaults.Move.DrainBytesPerMs.Get(); more < earned*4/5 || more > earned*6/5 {
 		t.Fatalf("in two seconds they have written %d MiB more", more>>20)
+	}
+}
+
+// No time passes, so nothing is earned. The destination has acknowledged all that it was sent.
+func TestAMoveThatSendsNothingSlowsNobody(t *testing.T) {
+	credit := uint64(defaults.Move.CreditWindows.Get()*defaults.Move.WindowBytes.Get()) >> 20
+	for name, c := range map[string]struct {
+		pace        *control.Pace
+		silent      bool
+		least, most uint64 // MiB that each of two services writes, of twice the credit
+	}{
+		"paused":                    {pace: &control.Pace{Paused: true}, least: 2 * credit, most: 2 * credit},
+		"its destination is silent": {pace: &control.Pace{}, silent: true, least: 2 * credit, most: 2 * credit},
+		"it waits for its rate":     {pace: &control.Pace{BytesPerSecond: 1}, least: credit - 1, most: credit + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := withWritersLeaving(t, a, b)
+			if !c.silent {
+				g.observations = &control.Observations{Reachable: []uint32{1}}
+			}
+			g.apply(machine.Inputs{}.Ack(1, g.host.env.Streams.Mark(1)))
+			for _, c.pace.Move = range []uint64{1, 2} {
+				g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Pace{Pace: c.pace}}).Encode())
+			}
+			g.restart()
+			for n := range 2 * credit {
+				g.clientOf(a, 1, n+2, nil)
+				g.clientOf(b, 1, n+2, nil)
+			}
+			for _, move := range []uint64{1, 2} {
+				if written := uint64(g.savedDeparture(move).Mirror.StoredBytes) >> 20; written < c.least || written > c.most {
+					t.Errorf("the service of move %d has written %d MiB, want %d to %d", move, written, c.least, c.most)
+				}
+			}
+		})
 	}
 }
 

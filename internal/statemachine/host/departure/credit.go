@@ -2,6 +2,7 @@ package departure
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"meridian/internal/statemachine/movestate"
@@ -24,27 +25,48 @@ func (e *End) firstCredit() int64 {
 	return int64(e.limits.CreditWindows.Use()) * int64(e.limits.WindowBytes.Get())
 }
 
+// isHeldUp reports whether a move can send nothing, however little its service writes. Slowing the service would then gain nothing.
+// Before the copies are made the stream may be idle, so only the groups that have lately been heard tell of the destination's silence.
+func (d *Departure) isHeldUp(reachable []uint32) bool {
+	return d.isStalled() || d.State == movestate.Mirroring && (d.paused || !slices.Contains(reachable, uint32(d.Destination)))
+}
+
+// sharesCredit reports whether a move competes with the group's others for the time to send. One that is held up doesn't.
+// Nor does one whose copy keeps to a rate, until it has used a whole credit: that copy may take hours.
+func (e *End) sharesCredit(d *Departure, reachable []uint32) bool {
+	if d.mirror == nil || d.isHeldUp(reachable) {
+		return false
+	}
+	return !d.throttled || d.State != movestate.Mirroring || d.mirror.backlog() >= e.firstCredit()
+}
+
 // shareCredit keeps a group's backlogs so short that it can send them in seconds. The moves with long ones divide one
 // first credit among them. Those that can't send yet earn a part of what the group could have sent meanwhile.
-func (e *End) shareCredit(elapsed time.Duration) {
-	long, mirrors := int64(0), int64(0)
+func (e *End) shareCredit(elapsed time.Duration, reachable []uint32) {
+	long, sharing := int64(0), int64(0)
 	for _, d := range e.mirroring {
-		if d.mirror != nil {
-			mirrors++
+		if e.sharesCredit(d, reachable) {
+			sharing++
 		}
 	}
 	for _, d := range e.mirroring {
-		if d.mirror != nil && d.mirror.backlog()*max(ownWindowShare, mirrors) >= e.firstCredit() {
+		if e.sharesCredit(d, reachable) && d.mirror.backlog()*max(ownWindowShare, sharing) >= e.firstCredit() {
 			long++
 		}
 	}
-	parts := max(1, long)
 	for _, d := range e.mirroring {
+		parts := int64(1)
+		if long > 1 && e.sharesCredit(d, reachable) {
+			parts = long
+		}
 		if d.State == movestate.Mirroring {
+			if d.isHeldUp(reachable) { // enough for the next entry
+				d.credit = max(d.credit, int64(e.limits.WindowBytes.Get()))
+			}
 			e.becomesSlowed(d)
 			d.credit += d.earnedBy(e.limits.DrainBytesPerMs.Get() * min(elapsed, e.limits.ReportInterval.Get()).Microseconds() / 1000 / parts)
 		}
-		if d.mirror != nil && (d.State == movestate.Mirroring || long > 1) {
+		if d.State == movestate.Mirroring || parts > 1 {
 			d.credit = min(d.credit, e.firstCredit()/parts)
 		}
 	}

@@ -125,7 +125,7 @@ type Departure struct {
 	env        *machine.Env
 	since      grid.Time // when it began to send, was verified, was frozen or was resumed
 	paused     bool
-	throttled  bool // its order names a rate, or one of its groups is busy
+	throttled  bool // it has been given a rate, or one of its groups is busy
 	offer      Offer
 	mirror     *mirror   // from the state Mirroring on
 	mirroredAt grid.Time // when that began, for the receipt
@@ -193,6 +193,7 @@ func (e *End) Pace(m *control.Pace) {
 		if d.paused && d.State.IsSending() {
 			d.since = e.env.Now
 		}
+		d.throttled = d.throttled || m.BytesPerSecond != 0
 		if d.paused = m.Paused; d.State.IsStaged() && !m.Staged {
 			e.step(d, movestate.Offering)
 		}
@@ -271,7 +272,7 @@ func (e *End) Advance(observations *control.Observations, hurried bool) grid.Tim
 	roundTrip := time.Duration(observations.GetRoundTripMicros()) * time.Microsecond
 	e.windows = min(max(int(roundTrip/e.limits.WindowRoundTrip.Use()), 1), maxWindows)
 	spare := e.DrainRate()*e.limits.DrainBurst.Clamp(e.env.Now.Sub(e.pumpedAt)).Microseconds()/1000 - e.overdrawn
-	e.shareCredit(e.env.Now.Sub(e.pumpedAt))
+	e.shareCredit(e.env.Now.Sub(e.pumpedAt), observations.GetReachable())
 	e.pumpedAt = e.env.Now
 	wake := e.env.Now.Add(e.limits.DrainInterval.Get()) // the seals of an entry that hurries must not wait behind whole services
 	if !hurried || !observations.GetMayFreeze() {
