@@ -8,6 +8,7 @@
 //   - Tiny moves have rooms of their own. They need the logs' time and copies need idle time, so neither should wait for the other.
 //   - One that has been copied, or has stopped getting on, no longer counts among those. It keeps its part of a larger room, so moves arrive
 //     no faster than their destination checks them, and few begin toward a group that is in trouble.
+//   - A move that has a rate may take hours. Such moves have rooms of their own, in which each of a few orders may have one move beyond the bounds.
 //   - Orders take turns, and one that has no move running need not wait for those of the others to end.
 //   - Of one order's small moves, those go first that bring the most relief for each byte.
 //   - A move takes its room at both ends in one step, and keeping it depends on no other move. So swaps and cycles can't deadlock.
@@ -33,6 +34,8 @@ const (
 	hotLoad = 0.005
 	// muchBetter is how many times the relief for each byte a move must bring, for a large copy to be held.
 	muchBetter = 4
+	// throttledOrders is how many orders with a rate can each be sure of one move in a room.
+	throttledOrders = 8
 )
 
 // A Job is a move that has room, or waits for nothing else.
@@ -166,13 +169,16 @@ func (t tally) weight(l *limits.Registry, slowdown int64) int64 {
 type room struct {
 	tally
 	running  tally    // the small ones that are being copied
-	orders   []uint64 // the first two that those belong to
+	orders   []uint64 // the first two that those belong to; in a room for moves with a rate, the first throttledOrders of all
 	reserved bool
 }
 
 func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 	if j.Urgent {
 		slowdown = 0
+	}
+	if j.Throttled && len(r.orders) < throttledOrders && !slices.Contains(r.orders, j.Order) {
+		return true
 	}
 	if l.RoomMoves.Reached(int(r.moves)) || r.moves > 0 && l.RoomBytes.Exceeded(r.bytes+j.toCopy()) {
 		return false
@@ -186,11 +192,16 @@ func (r *room) fits(l *limits.Registry, j *Job, slowdown int64) bool {
 
 func (r *room) take(l *limits.Registry, j *Job) {
 	r.tally = r.with(j)
-	if !j.runs(l) {
-		return
+	if j.Throttled {
+		r.noteOrder(j, throttledOrders)
+	} else if j.runs(l) {
+		r.running = r.running.with(j)
+		r.noteOrder(j, 2)
 	}
-	r.running = r.running.with(j)
-	if len(r.orders) < 2 && !slices.Contains(r.orders, j.Order) {
+}
+
+func (r *room) noteOrder(j *Job, most int) {
+	if len(r.orders) < most && !slices.Contains(r.orders, j.Order) {
 		r.orders = append(r.orders, j.Order)
 	}
 }
@@ -201,15 +212,25 @@ func (r *room) reserve(l *limits.Registry, j *Job) {
 	r.reserved = true
 }
 
+// rooms are those of a group in one direction.
+type rooms struct{ ordinary, throttled [large + 1]room }
+
+func (rs *rooms) of(l *limits.Registry, j *Job) *room {
+	if j.Throttled {
+		return &rs.throttled[classOf(l, j)]
+	}
+	return &rs.ordinary[classOf(l, j)]
+}
+
 type group struct {
-	leaving, arriving [large + 1]room
+	leaving, arriving rooms
 	largeRelief       float64 // the best of the large, hot moves that need it
 	urgentRelief      float64 // and of the small, urgent ones that leave it
 	hotOrdered        bool    // any hot move needs it
 	largeOrdered      bool    // a large move that is not staged needs it
 }
 
-// outranks reports whether a large copy has to make way for the group's other moves. One that names its rate only gives up its room.
+// outranks reports whether a large copy has to make way for the group's other moves. One that names its rate does so only for a large one.
 func (g *group) outranks(j *Job) bool {
 	if j.Staged {
 		return g.hotOrdered || g.largeOrdered
@@ -231,13 +252,12 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 		}
 		return most
 	}
-	rooms := func(j *Job) (source, destination *room) {
-		c := classOf(l, j)
-		return &groups[j.Source].leaving[c], &groups[j.Destination].arriving[c]
+	roomsOf := func(j *Job) (source, destination *room) {
+		return groups[j.Source].leaving.of(l, j), groups[j.Destination].arriving.of(l, j)
 	}
 	for i := range jobs {
 		j := &jobs[i]
-		switch source, destination := rooms(j); {
+		switch source, destination := roomsOf(j); {
 		case j.State == Waiting, j.State == Settling && classOf(l, j) == large:
 		case j.State == Settling:
 			destination.take(l, j)
@@ -249,7 +269,7 @@ func Decide(l *limits.Registry, jobs []Job, slowdowns map[uint32]uint32) (hold, 
 		}
 	}
 	inTurn(l, jobs, func(j *Job) (started bool) {
-		switch source, destination := rooms(j); {
+		switch source, destination := roomsOf(j); {
 		case outranked(j):
 		case source.fits(l, j, slowdown(j.Source)) && destination.fits(l, j, slowdown(j.Destination)):
 			source.take(l, j)

@@ -62,7 +62,7 @@ func TestRules(t *testing.T) {
 		"a destination sets the pace":           {[]Job{settling, settling, settling, waiting, waiting, job(Waiting, 2, mib, 0)}, "[] [3 5]"},
 		"a hot move holds a cool one":           {[]Job{giant, hot}, "[0] [1]"},
 		"but not at its end":                    {[]Job{job(Finishing, 2, 4000*mib, 0), hot}, "[] []"},
-		"nor if it is throttled":                {[]Job{giant, {Destination: 1, Bytes: 300 * mib, Load: 0.3, Throttled: true}}, "[] []"},
+		"nor if it is throttled":                {[]Job{giant, {Destination: 1, Bytes: 300 * mib, Load: 0.3, Throttled: true}}, "[] [1]"},
 		"staging gives way to a large move":     {[]Job{staging, job(Waiting, 1, 4000*mib, 0)}, "[0] [1]"},
 		"but not to small ones that are idle":   {[]Job{staging, waiting}, "[] [1]"},
 		"small staged ones hold up no other":    {append(slices.Repeat([]Job{{State: Copying, Destination: 1, Bytes: 29 * mib, Staged: true, Throttled: true}}, 4), job(Waiting, 2, 29*mib, 0)), "[] [4]"},
@@ -105,7 +105,7 @@ func TestEveryMoveGetsItsTurn(t *testing.T) {
 			}
 			var groups [4]group
 			for _, j := range running {
-				for _, r := range []*room{&groups[j.Source].leaving[classOf(l, &j)], &groups[j.Destination].arriving[classOf(l, &j)]} {
+				for _, r := range []*room{groups[j.Source].leaving.of(l, &j), groups[j.Destination].arriving.of(l, &j)} {
 					if r.take(l, &j); int(r.moves) > l.RoomMoves.Get() || r.moves > 1 && r.bytes > l.RoomBytes.Get() || r.running.bytes > l.RunningBytes.Get() {
 						t.Fatalf("a room has %+v", *r)
 					}
@@ -115,4 +115,36 @@ func TestEveryMoveGetsItsTurn(t *testing.T) {
 			jobs = slices.Delete(jobs, done, done+1)
 		}
 	})
+}
+
+func TestMovesWithARateTakeNoOtherOrdersPlace(t *testing.T) {
+	l := &limits.Default().Registry
+	slowOrder := func(moves int, bytes int64) []Job {
+		slow := Job{State: Copying, Destination: 1, Bytes: bytes, Throttled: true}
+		jobs := slices.Repeat([]Job{slow}, moves)
+		slow.State = Waiting
+		return append(jobs, slow)
+	}
+	for name, c := range map[string]struct {
+		slow  []Job
+		later Job
+		want  int // of three such moves
+	}{
+		"the room's bytes":   {slowOrder(9, 28*mib), Job{Bytes: 2 * mib}, 3},
+		"the room's moves":   {slowOrder(l.RoomMoves.Get(), 1<<10), Job{Bytes: 1 << 10}, 3},
+		"a large copy":       {slowOrder(1, 4000*mib), Job{Bytes: 40 * mib}, 3},
+		"another has a rate": {slowOrder(9, 28*mib), Job{Bytes: 2 * mib, Throttled: true}, 1},
+	} {
+		c.later.Order, c.later.Destination = 1, 2
+		if _, start := decide(l, append(c.slow, c.later, c.later, c.later)); len(start) != c.want || start[0] != len(c.slow) {
+			t.Errorf("%s: started %v, want %d from %d on", name, start, c.want, len(c.slow))
+		}
+	}
+	var orders []Job
+	for order := range uint64(2 * throttledOrders) {
+		orders = append(orders, Job{Order: order, Destination: 1, Bytes: 4000 * mib, Throttled: true})
+	}
+	if _, start := decide(l, orders); len(start) != throttledOrders {
+		t.Errorf("%d large copies with a rate started at once, want %d", len(start), throttledOrders)
+	}
 }
