@@ -246,6 +246,8 @@ func (d *draft) addWayBack(order uint64) error {
 	for _, m := range moves {
 		v, s := m.View, d.r.services[m.Service-1]
 		switch {
+		case v.Order != order:
+			d.refuse(v.Address, conflict("order %d only staged move %d, and order %d finished it", order, v.Id, v.Order))
 		case v.Phase == apiv1.Phase_PHASE_ABORTED:
 			d.refuse(v.Address, conflict("move %d was aborted, so there is nothing to undo", v.Id))
 		case v.Phase == apiv1.Phase_PHASE_DONE && s.Epoch != v.Receipt.Epoch && !s.Deleted:

@@ -21,8 +21,8 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 	var dropped []*apiv1.Move
 	for _, m := range d.moves {
 		response.Moves = append(response.Moves, m.View)
-		if staged := r.moves.Of(m.Service); staged != nil && r.moves.StagedFor(m) == nil {
-			dropped = append(dropped, staged.View)
+		if r.moves.WhyDropped(m, len(d.moves)) != "" {
+			dropped = append(dropped, r.moves.Of(m.Service).View)
 		}
 	}
 	if len(dropped) > 0 {

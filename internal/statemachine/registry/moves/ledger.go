@@ -189,6 +189,7 @@ func (l *ledger) kept(ids []uint64) (moves []*record.Move) {
 }
 
 // Choose returns the moves that a request names, and a refusal for each that is unknown.
+// A move belongs to one order at a time, so the order that staged it no longer names it once another has finished it.
 func (l *ledger) Choose(ids []uint64, order uint64) (moves []*record.Move, refusals []*apiv1.Refusal, err error) {
 	switch {
 	case l.limits.MaxBatch.Exceeded(len(ids)):
@@ -197,6 +198,7 @@ func (l *ledger) Choose(ids []uint64, order uint64) (moves []*record.Move, refus
 		return nil, nil, request.Refuse(request.Response_INVALID, "name either moves or an order")
 	case order != 0:
 		_, moves, err = l.OfOrder(order)
+		moves = slices.DeleteFunc(moves, func(m *record.Move) bool { return m.View.Order != order })
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		if m := l.move(id); m != nil {

@@ -56,9 +56,11 @@ func (c *Coordinator) Launch(order *record.Order, wanted []*record.Move, asOf ui
 	id, launched := c.state.LastOrder+1, slices.Clone(wanted)
 	order.FirstMove, c.state.ReviewedAt = c.state.LastMove+1, 0
 	for i, m := range wanted {
+		if why := c.WhyDropped(m, len(wanted)); why != "" {
+			c.Unstage(m.Service, why)
+		}
 		staged := c.StagedFor(m)
 		if staged == nil {
-			c.Unstage(m.Service, "a later order sends the service elsewhere")
 			c.state.LastMove++
 			order.Moves++
 			m.View.Id, m.View.Order, m.OfMany = c.state.LastMove, id, c.limits.ReviewedPerMs.Exceeded(len(wanted))

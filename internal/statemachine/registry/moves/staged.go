@@ -17,6 +17,21 @@ func (c *Coordinator) StagedFor(wanted *record.Move) *record.Move {
 	return nil
 }
 
+// WhyDropped says why a move, of an order that wants so many, would drop its service's staged copy. It returns "" if it wouldn't.
+func (c *Coordinator) WhyDropped(wanted *record.Move, of int) string {
+	tiny := wanted.View.Bytes > 0 && !c.limits.MoveCostBytes.Exceeded(wanted.View.Bytes) // 0 if it could not be measured
+	switch v := c.Of(wanted.Service).GetView(); {
+	case !v.GetStaged():
+	case v.Destination != wanted.View.Destination:
+		return "a later order sends the service elsewhere"
+	case v.Paused && wanted.OfDrain: // only an operator ends a pause, and a drain must not wait for that
+		return "it was paused, and its source is being drained"
+	case tiny && c.limits.ReviewedPerMs.Exceeded(of) && !wanted.View.Staged && !v.Paused: // each copy has files of its own to finish and verify
+		return "the service is so small that a new move is quicker without it"
+	}
+	return ""
+}
+
 // Unstage aborts a service's move, if that is only staged.
 func (c *Coordinator) Unstage(service uint32, why string) {
 	if m := c.Of(service); m != nil && m.View.Staged {
