@@ -18,6 +18,8 @@ var simulated = strings.Fields("gateway/fanout gateway/router statemachine/host/
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
+	"past it an order waits for room like any other, as the scheduler's tests show": `schedule.throttledOrders`,
+
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
 	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs consensus.foundingTerm sessions.Deferred tickets.storedAhead modules.partBytes
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat record.partBytes
