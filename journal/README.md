@@ -68,6 +68,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [waves-of-moves](waves-of-moves.md): many moves that begin and freeze together over the same messages, and the seal in the entry that freezes.
 - [orders-on-small-machines](orders-on-small-machines.md): what an order costs a leader with two cores, and why its large copies were late.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
+- [moves-that-send-nothing](moves-that-send-nothing.md): why a paused or paced move holds no credit and no room of others.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
 - [cool-before-refusing](cool-before-refusing.md): ordering moves within a quarter of a second of a surge, and holding calls until they help.
 - [plans-without-luck](plans-without-luck.md): what a short look says of services' loads, and which orders are not worth giving.

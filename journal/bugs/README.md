@@ -405,6 +405,12 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P822](P822-each-get-was-paid-twice.md): a handler could get only half of the promised keys.
 - [the-manuals-migration-ran-out-of-fuel](../the-manuals-migration-ran-out-of-fuel.md): the manual's migration ran out of fuel.
 - [P4306](P4306-destroy-read-all-timers.md): each Destroy read all timers of its partition.
+- [P4318](P4318-finishing-many-staged-moves-was-slow.md): finishing many staged moves was slower than not staging them.
+- [P4319](P4319-a-small-order-waited-behind-a-slow-one.md): a small order waited behind one with a low rate.
+- [P4320](P4320-a-staging-order-cancelled-a-later-orders-move.md): cancelling a staging order aborted a later order's move.
+- [S4112](S4112-a-dead-destination-stalled-the-sources-services.md): a dead destination stalled the source's services.
+- [S4113](S4113-a-paused-order-stalled-its-services.md): a paused order stalled its services.
+- [S4114](S4114-a-paused-staged-copy-hung-a-drain.md): a paused staged copy made a drain wait for good.
 - [P4307](P4307-timers-due-together-stopped-their-partition.md): timers that fell due together stopped their partition for seconds.
 
 ## A queue or a table had no bound
