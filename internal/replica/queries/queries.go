@@ -5,11 +5,13 @@
 // change. The state may be tentative, so its results go to the desk's owner, who sends them only once it is verified. Each names the
 // state's index, and the gateway judges by that. So nothing here can make an answer stale, and a query that is lost is sent again.
 //
-// Services take turns, a stint at a time. One that is frozen, or has yet to arrive, answers nothing: its queries wait, and learn of its
+// Tenants take turns, a stint at a time, and so do a tenant's services. Within its turn, a partition's instances do, a query at a time.
+// A service that is frozen, or has yet to arrive, answers nothing: its queries wait, and learn of its
 // new owner from the entry that brings it. journal/queries.md has the designs that were rejected.
 package queries
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -81,10 +83,10 @@ type Desk struct {
 	early      []*request // whose floors the state had yet to reach
 	earlyBytes int
 	lines      map[grid.ServiceID]*line
-	ready      []*line // in the order of their turns
-	aside      []*line // they wait for an entry, a module or the end of a rest
-	bytes      int     // in all lines
-	lastIndex  uint64  // of the last turn
+	ready      admission.Turns[string, *line] // by tenant
+	aside      []*line                        // they wait for an entry, a module or the end of a rest
+	bytes      int                            // in all lines
+	lastIndex  uint64                         // of the last turn
 
 	turn     turn
 	programs programs
@@ -111,10 +113,13 @@ const queryBytes = 256
 
 func (q *query) bytes() int { return queryBytes + len(q.Body) }
 
-// A line is one service's queries, oldest first. It is in Desk.ready or Desk.aside, or else it has the turn.
+// A line is one service's queries. It is in Desk.ready or Desk.aside, or else it has the turn.
 type line struct {
 	service   grid.ServiceID
-	waiting   []query
+	tenant    string                         // or "", until the service is here
+	waiting   admission.Turns[string, query] // by instance. One that rests is paused
+	dormant   bool                           // it is aside only because all that it has are of instances that rest
+	owedUntil time.Duration                  // when its instances' rests would end, one after another
 	bytes     int
 	restUntil time.Duration
 	heldAt    time.Duration // when it last could not run for its service's sake, or 0
@@ -127,7 +132,7 @@ func New(cfg Config) *Desk {
 	d.wake = func() { d.lane.Do(resume) }
 	d.turn.guard, d.turn.current = cfg.Guard, cfg.State
 	d.programs = programs{cfg: &d.cfg, lane: d.lane, loaded: resume, byHash: map[[32]byte]*program{}}
-	d.quotas = quotas{cfg: &d.cfg, lane: d.lane}
+	d.quotas = quotas{cfg: &d.cfg, lane: d.lane, reservePaidAt: map[string]grid.Time{}}
 	d.outbox = outbox{answered: cfg.Answered, frameBytes: &cfg.Limits.Router.FrameBytes}
 	return d
 }
@@ -157,7 +162,8 @@ func (d *Desk) readmit() {
 	now := d.cfg.World.Elapsed()
 	d.aside = slices.DeleteFunc(d.aside, func(l *line) bool {
 		if l.restUntil <= now {
-			d.ready = append(d.ready, l)
+			l.dormant = false
+			d.ready.Push(l.tenant, l)
 		}
 		return l.restUntil <= now
 	})
@@ -186,7 +192,7 @@ func (d *Desk) serve() {
 	for d.takeTurn(&s); !s.isOver() && d.beginTurn(); {
 		d.takeTurn(&s)
 	}
-	if d.stints++; len(d.ready) == 0 || d.stints%stintsPerFrame == 0 || s.work >= stintsPerFrame*s.limit.Get() {
+	if d.stints++; d.ready.Len() == 0 || d.stints%stintsPerFrame == 0 || s.work >= stintsPerFrame*s.limit.Get() {
 		d.outbox.flush()
 	}
 	if d.yield != nil && s.isOver() {
@@ -234,8 +240,9 @@ func (r *request) each(take func(*query)) {
 func (d *Desk) enqueue(q *query) {
 	l := d.lines[q.To]
 	if l == nil {
-		l = &line{service: q.To}
-		d.lines[q.To], d.ready = l, append(d.ready, l)
+		l = &line{service: q.To, tenant: d.turn.state.Host.Subject(q.To).Access.GetTenant()}
+		d.lines[q.To] = l
+		d.ready.Push(l.tenant, l)
 	}
 	pool := admission.Pool{Size: d.limits.WaitingBytes.Get(), Used: d.bytes}
 	if d.bytes > 0 && !pool.Admits(l.bytes, q.bytes()) {
@@ -243,7 +250,10 @@ func (d *Desk) enqueue(q *query) {
 		d.outbox.refuse(q, l.refusal())
 		return
 	}
-	l.waiting, l.bytes, d.bytes = append(l.waiting, *q), l.bytes+q.bytes(), d.bytes+q.bytes()
+	l.waiting.Push(string(q.Instance), *q)
+	if l.bytes, d.bytes = l.bytes+q.bytes(), d.bytes+q.bytes(); l.dormant && l.waiting.Front() != nil {
+		d.readmit()
+	}
 }
 
 // refusal is for a query that the line can't keep. A freeze is no overload, so the gateway holds those that meet one.
@@ -255,10 +265,11 @@ func (l *line) refusal() grid.QueryStatus {
 }
 
 func (d *Desk) pop(l *line) {
-	bytes := l.waiting[0].bytes()
-	l.waiting[0] = query{}
-	l.waiting, l.bytes, d.bytes = l.waiting[1:], l.bytes-bytes, d.bytes-bytes
+	d.release(l, l.waiting.Front())
+	l.waiting.Pop()
 }
+
+func (d *Desk) release(l *line, q *query) { l.bytes, d.bytes = l.bytes-q.bytes(), d.bytes-q.bytes() }
 
 func (d *Desk) turnAway(r *request) {
 	r.each(func(q *query) { d.outbox.refuse(q, grid.QueryLater) })
@@ -282,8 +293,9 @@ func (d *Desk) review() {
 		}
 		return late
 	})
-	for _, l := range slices.Concat(d.ready, d.aside) {
-		d.expire(l, now)
+	for _, id := range slices.Sorted(maps.Keys(d.lines)) {
+		l := d.lines[id]
+		l.waiting.Trim(func(q *query) bool { return d.expire(l, q, now) })
 	}
 	if d.reviewing = false; len(d.early)+len(d.lines) > 0 {
 		d.reviewLater()
@@ -291,9 +303,12 @@ func (d *Desk) review() {
 	d.resume()
 }
 
-func (d *Desk) expire(l *line, now time.Duration) {
-	for len(l.waiting) > 0 && d.limits.MaxWait.Reached(now-l.waiting[0].came) {
-		d.outbox.refuse(&l.waiting[0], l.refusal())
-		d.pop(l)
+// expire refuses a query that has waited too long, and reports whether it has. The caller then takes it from its line.
+func (d *Desk) expire(l *line, q *query, now time.Duration) bool {
+	late := d.limits.MaxWait.Reached(now - q.came)
+	if late {
+		d.outbox.refuse(q, l.refusal())
+		d.release(l, q)
 	}
+	return late
 }

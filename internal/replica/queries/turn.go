@@ -9,7 +9,7 @@ import (
 	"meridian/internal/storage/store"
 )
 
-// restPerRun is how many times its excess over LongRun a service rests. A handler can't be interrupted, so on a replica with one
+// restPerRun is how many times its excess over LongRun a service or an instance rests. A handler can't be interrupted, so on a replica with one
 // core a query that loops holds up entries too. This leaves it about a quarter of the time.
 const restPerRun = 3
 
@@ -40,11 +40,9 @@ func (d *Desk) beginTurn() bool {
 		d.lastIndex = t.state.Index
 		d.readmit()
 	}
-	for len(d.ready) > 0 {
-		l := d.ready[0]
-		d.ready[0], d.ready = nil, d.ready[1:]
-		if len(l.waiting) == 0 {
-			delete(d.lines, l.service)
+	for d.ready.Len() > 0 {
+		if l := d.ready.Pop(); l.waiting.Front() == nil {
+			d.putBack(l)
 		} else if d.prepare(l) {
 			t.line = l
 			return true
@@ -66,13 +64,14 @@ func (d *Desk) prepare(l *line) bool {
 	}
 	t.subject, t.program, t.viewing, t.lost = t.state.Host.Subject(l.service), nil, false, false
 	s := &t.subject
-	if s.Frozen || s.Route.Epoch < l.waiting[0].Epoch {
+	if s.Frozen || s.Route.Epoch < l.waiting.Front().Epoch {
 		return false
 	}
+	l.tenant = s.Access.GetTenant()
 	if !s.Here || s.Refusal != nil {
 		return true
 	}
-	if readonly.RunsCode(&l.waiting[0].Query) {
+	if readonly.RunsCode(&l.waiting.Front().Query) {
 		if t.program = d.programs.find(s.Module, t.state.Host); t.program == nil {
 			return false
 		}
@@ -86,16 +85,22 @@ func (d *Desk) prepare(l *line) bool {
 func (d *Desk) takeTurn(s *stint) {
 	t, l := &d.turn, d.turn.line
 	now := d.cfg.World.Elapsed()
-	d.expire(l, now)
 	var rest time.Duration
-	for len(l.waiting) > 0 && l.waiting[0].Epoch <= t.subject.Route.Epoch {
-		q := &l.waiting[0]
+	var resting string
+	for q := l.waiting.Front(); q != nil; q = l.waiting.Front() {
+		if d.expire(l, q, now) {
+			l.waiting.Pop()
+			continue
+		}
+		if q.Epoch > t.subject.Route.Epoch {
+			break
+		}
 		if t.viewing && t.program == nil && readonly.RunsCode(&q.Query) {
 			break
 		}
 		result, fuel := d.answer(q, now)
 		if s.work += timeOf(fuel); d.limits.LongRun.Exceeded(timeOf(fuel)) {
-			rest = restPerRun * (timeOf(fuel) - d.limits.LongRun.Get())
+			rest, resting = restPerRun*(timeOf(fuel)-d.limits.LongRun.Get()), string(q.Instance)
 		}
 		if t.lost {
 			d.limits.ViewBytes.Use()
@@ -115,10 +120,29 @@ func (d *Desk) takeTurn(s *stint) {
 			break
 		}
 	}
-	d.endTurn(rest)
+	if rest > 0 {
+		d.rest(l, resting, rest)
+	}
+	d.endTurn()
 }
 
-func (d *Desk) endTurn(rest time.Duration) {
+// rest keeps an instance, or a plain service, out of the turns. Its neighbours go on. But if another's rest has yet to end, the whole
+// partition rests for both, so that many instances can take little more of the lane than one.
+func (d *Desk) rest(l *line, instance string, rest time.Duration) {
+	l.waiting.Pause(instance)
+	d.lane.After(rest, func() {
+		l.waiting.Resume(instance)
+		d.resume()
+	})
+	now := d.cfg.World.Elapsed()
+	overlaps := l.owedUntil > now
+	if l.owedUntil = max(l.owedUntil, now) + rest; overlaps {
+		l.restUntil = l.owedUntil
+		d.lane.After(l.restUntil-now, d.resume)
+	}
+}
+
+func (d *Desk) endTurn() {
 	t, l := &d.turn, d.turn.line
 	if t.viewing {
 		t.guard.enter()
@@ -129,14 +153,20 @@ func (d *Desk) endTurn(rest time.Duration) {
 		d.programs.used(t.program)
 	}
 	t.line, t.state, t.program = nil, State{}, nil
+	d.putBack(l)
+}
+
+// putBack takes a line that is neither ready nor aside.
+func (d *Desk) putBack(l *line) {
 	switch {
-	case rest > 0:
-		l.restUntil, d.aside = d.cfg.World.Elapsed()+rest, append(d.aside, l)
-		d.lane.After(rest, d.resume)
-	case len(l.waiting) > 0:
-		d.ready = append(d.ready, l)
-	default:
+	case l.restUntil != 0 && l.restUntil > d.cfg.World.Elapsed():
+		d.aside = append(d.aside, l)
+	case l.waiting.Front() != nil:
+		d.ready.Push(l.tenant, l)
+	case l.waiting.Idle():
 		delete(d.lines, l.service)
+	default:
+		l.dormant, d.aside = true, append(d.aside, l)
 	}
 }
 
@@ -151,7 +181,13 @@ func (d *Desk) answer(q *query, now time.Duration) (_ grid.Result, fuel int64) {
 		refusal.Status = grid.QueryPrivate
 		return refusal, 0
 	}
-	if refusal.Wait = d.quotas.wait(s, q.Steady.Add(now-q.came)); refusal.Wait > 0 {
+	steady := q.Steady.Add(now - q.came)
+	refusal.Wait = d.quotas.wait(s, steady)
+	reserved := refusal.Wait > 0 && !readonly.RunsCode(&q.Query)
+	if reserved {
+		refusal.Wait = min(refusal.Wait, d.quotas.waitForReserve(s, steady))
+	}
+	if refusal.Wait > 0 {
 		refusal.Status = grid.QueryOverQuota
 		return refusal, 0
 	}
@@ -160,7 +196,9 @@ func (d *Desk) answer(q *query, now time.Duration) (_ grid.Result, fuel int64) {
 		run.Program = t.program
 	}
 	result, fuel := t.runner.Run(run)
-	d.quotas.charge(s, fuel)
+	if d.quotas.charge(s, fuel); reserved {
+		d.quotas.useReserve(s, steady, fuel)
+	}
 	return result, fuel
 }
 
