@@ -40,6 +40,7 @@ type Hub struct {
 	feeds      map[grid.GroupID]*feed
 	unread     topicSet // see stranded.go
 	recent     recentPool
+	results    results
 	serial     uint64 // of the last topic
 
 	followed    atomic.Int64
@@ -53,6 +54,7 @@ func New(r Router, w world.World, l *limits.Set) *Hub {
 		topics: map[topicKey]*topic{}, byHeadline: map[events.Headline]topicSet{}, feeds: map[grid.GroupID]*feed{}, unread: topicSet{},
 	}
 	h.recent = recentPool{lane: h.lane, limits: h.limits, byTenant: map[string]int{}}
+	h.results.lane = h.lane
 	return h
 }
 

@@ -166,7 +166,7 @@ func (t *topic) read() {
 		Address: []byte(t.address), Method: []byte(events.Method), Body: request.Append(nil),
 		Caller: t.caller, Subject: t.subject, Timeout: h.limits.ReadTimeout.Use(),
 	}
-	h.router.Query([]router.Query{query}, func(o router.Outcome) { h.lane.Do(func() { t.take(request, o) }) })
+	h.router.Query([]router.Query{query}, func(o router.Outcome) { h.results.add(t.tenant, func() { t.take(request, o) }) })
 }
 
 // take ends a read.
