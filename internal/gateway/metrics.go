@@ -90,7 +90,7 @@ func newMetrics(g *Gateway) (*metrics, error) {
 
 	g.cfg.Router.Meter(func(address []byte) router.Counter {
 		if s := m.methods.Find(address); s != nil {
-			return s.Count
+			return s.CountFor
 		}
 		return nil
 	})

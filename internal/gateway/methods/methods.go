@@ -39,9 +39,12 @@ type Service struct {
 	calls, errors *prometheus.CounterVec
 	seconds       *prometheus.HistogramVec
 
+	tenant string // the only one that can own the name
+
 	// These belong to the one goroutine that counts.
 	methods  map[method]*series
 	unproven int
+	admitted map[string]bool // the other tenants whose requests the service has run, and has not since turned away
 }
 
 type method struct {
@@ -80,7 +83,7 @@ func newService(name string) *Service {
 		seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: prefix + "seconds", Help: "How long they have waited at this gateway for their end.", ConstLabels: service, Buckets: buckets,
 		}, []string{"method", "type"}),
-		methods: map[method]*series{},
+		tenant: grid.Prefix(name), methods: map[method]*series{}, admitted: map[string]bool{},
 	}
 }
 
@@ -92,6 +95,26 @@ func (m *Meter) Find(address []byte) *Service {
 	}
 	name, _, _ := grid.CutInstance(address)
 	return (*byName)[string(name)]
+}
+
+// CountFor is Count, unless the caller may be a stranger. A request that fails early says nothing of whether it would have been let in.
+func (s *Service) CountFor(caller grid.Caller, name string, query bool, code outcome.Code, waited time.Duration) {
+	switch tenant := caller.Tenant(); {
+	case caller.Operator() || string(tenant) == s.tenant:
+	case turnedAway(code):
+		delete(s.admitted, string(tenant))
+		return
+	case s.admitted[string(tenant)]:
+	case code.Ran():
+		s.admitted[string(tenant)] = true
+	default:
+		return
+	}
+	s.Count(name, query, code, waited)
+}
+
+func turnedAway(code outcome.Code) bool {
+	return code == outcome.UnknownAddress || code == outcome.Forbidden
 }
 
 // Count takes the end of a call or a query. All calls of it must come from one goroutine, or lane.
@@ -119,8 +142,7 @@ func (s *Service) placeOf(m method, code outcome.Code) *series {
 		}
 	}
 	// One who isn't let in gets no word into the service's metrics.
-	stranger := code == outcome.UnknownAddress || code == outcome.Forbidden
-	if m.name != Other && (named >= MaxMethods || !replied && s.unproven >= maxUnproven || stranger || !utf8.ValidString(m.name)) {
+	if m.name != Other && (named >= MaxMethods || !replied && s.unproven >= maxUnproven || turnedAway(code) || !utf8.ValidString(m.name)) {
 		return s.placeOf(method{Other, m.query}, code)
 	}
 	kind := map[bool]string{false: "call", true: "query"}[m.query]

@@ -64,6 +64,28 @@ func TestMethodsThatDoNotExistCrowdOutNoRealOne(t *testing.T) {
 	}
 }
 
+// H4213.
+func TestAnotherTenantCountsOnlyOnceItHasBeenLetIn(t *testing.T) {
+	var m Meter
+	m.Set([]string{"acme:s"})
+	count := func(tenant, method string, code outcome.Code) {
+		m.Find([]byte("acme:s")).CountFor(grid.NewCaller(tenant, "x", false), method, false, code, 0)
+	}
+	count("zeta", "early", outcome.Unavailable)
+	count("zeta", "refused", outcome.UnknownAddress)
+	count("acme", "own", outcome.Unavailable)
+	count("zeta", "opened", outcome.Replied)
+	count("zeta", "admitted", outcome.Unavailable)
+	count("zeta", "closed", outcome.UnknownAddress)
+	count("zeta", "late", outcome.Unavailable)
+	page := scrape(&m)
+	for method, want := range map[string]bool{"early": false, Other: false, "own": true, "opened": true, "admitted": true, "late": false} {
+		if strings.Contains(page, `method="`+method+`"`) != want {
+			t.Errorf("%s is there: %v", method, !want)
+		}
+	}
+}
+
 func BenchmarkACallThatIsNotMetered(b *testing.B) {
 	var m Meter
 	m.Set([]string{"one", "two"})

@@ -26,7 +26,7 @@ type Query struct {
 func (r *Router) Query(queries []Query, done func(Outcome)) {
 	r.do(func() {
 		for i := range queries {
-			r.querier.accept(&queries[i], r.metered(queries[i].Address, queries[i].Method, true, done))
+			r.querier.accept(&queries[i], r.metered(queries[i].Address, queries[i].Method, queries[i].Caller, true, done))
 		}
 	})
 }
