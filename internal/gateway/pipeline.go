@@ -73,9 +73,6 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
 		return
 	}
-	if v, ok := beneathTLS(conn).(*visitor); ok {
-		limitUnsent(v.Conn, 4*progressBytes)
-	}
 	g.metrics.pipelines.Inc()
 	defer g.metrics.pipelines.Dec()
 

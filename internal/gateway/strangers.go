@@ -394,6 +394,7 @@ func (d door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	endIfUnacknowledged(conn, bodyTimeout) // a small write fits the socket's buffer, so its deadline finds no dead client
+	limitUnsent(conn, 4*progressBytes)     // what a client leaves unread is counted only while its write blocks
 	return d.strangers.meet(conn), nil
 }
 

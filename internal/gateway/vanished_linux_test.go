@@ -68,3 +68,29 @@ func TestAnIdleConnectionIsProbedAgainAfterTheLongestCut(t *testing.T) {
 		t.Errorf("it is probed after %d s and then every %d s, and given up after %d s", idle, interval, limit)
 	}
 }
+
+// H4212.
+func TestEveryClientsSocketTakesLittleThatItCannotSend(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	all := newStrangers()
+	conn, err := door{listener, &all}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	raw, _ := conn.(*visitor).Conn.(*net.TCPConn).SyscallConn()
+	var limit int
+	raw.Control(func(fd uintptr) { limit, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
+	if limit <= 0 || limit > 256<<10 {
+		t.Errorf("its limit of unsent bytes is %d", limit)
+	}
+}
