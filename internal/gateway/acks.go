@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +24,11 @@ const (
 // subject, and only this gateway knows those sessions. Their next calls would acknowledge them, but there may be none.
 type owedAcks struct {
 	mu        sync.Mutex
-	bySession map[grid.SessionID]*owedAck
+	bySession tenantPool[grid.SessionID, *owedAck] // one for each
 }
 
 type owedAck struct {
+	tenant  string
 	address string
 	caller  grid.Caller
 	number  uint64
@@ -38,16 +40,13 @@ type owedAck struct {
 func (as *owedAcks) note(session grid.SessionID, call owedAck, o *router.Outcome) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	if o.Code.Ran() {
-		delete(as.bySession, session)
-	}
 	abandoned := o.Code == outcome.Timeout && o.Returned == nil // nobody will ask for its outcome
-	if (abandoned || o.Code.Ran() && len(o.Body) >= owedBytes) && len(as.bySession) < maxPooled {
-		if as.bySession == nil {
-			as.bySession = map[grid.SessionID]*owedAck{}
-		}
+	if abandoned || o.Code.Ran() {
+		as.bySession.drop(call.tenant, session)
+	}
+	if abandoned || o.Code.Ran() && len(o.Body) >= owedBytes {
 		call.since = time.Now()
-		as.bySession[session] = new(call)
+		as.bySession.push(call.tenant, session, new(call))
 	}
 }
 
@@ -57,14 +56,15 @@ func (as *owedAcks) send(through *router.Router, owedBy time.Time) <-chan struct
 	var acks []*owedAck
 	var calls []router.Call
 	as.mu.Lock()
-	for session, a := range as.bySession {
+	as.bySession.sweep(func(session grid.SessionID, a *owedAck) bool {
 		if !a.open && !a.since.After(owedBy) {
 			calls = append(calls, router.Call{
 				Address: []byte(a.address), Caller: a.caller, Session: session, Number: a.number, Received: a.number, Timeout: ackTimeout, Tag: uint64(len(acks)),
 			})
 			acks, a.open = append(acks, a), true
 		}
-	}
+		return false
+	})
 	as.mu.Unlock()
 	ended, left := make(chan struct{}), len(calls)
 	if left == 0 {
@@ -76,8 +76,8 @@ func (as *owedAcks) send(through *router.Router, owedBy time.Time) <-chan struct
 		defer as.mu.Unlock()
 		a, session := acks[o.Tag], calls[o.Tag].Session
 		again := (o.Code.Retryable() || o.Code.Ran()) && time.Since(a.since) < grid.OutcomeTTL
-		if a.open = false; !again && as.bySession[session] == a {
-			delete(as.bySession, session)
+		if a.open = false; !again && slices.Contains(as.bySession.stack(a.tenant, session), a) {
+			as.bySession.drop(a.tenant, session)
 		}
 		if left--; left == 0 {
 			close(ended)

@@ -127,7 +127,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	}
 	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
 		if lent {
-			g.acks.note(session.id, owedAck{address: address, caller: b.caller, number: session.number + 1}, &o)
+			g.acks.note(session.id, owedAck{tenant: b.Tenant, address: address, caller: b.caller, number: session.number + 1}, &o)
 		}
 		if lent && o.Code.Ran() {
 			g.sessions.put(to, pooledSession{session.id, session.number + 1, began, session.name})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/rand"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 )
 
 const (
-	maxPooled = 256 << 10
 	pooledTTL = grid.SessionTTL / 4 // well inside the time that a service remembers a session
 	poolSweep = 30 * time.Second
 )
@@ -22,8 +20,7 @@ const (
 // service for SessionTTL; here each call's acknowledgement frees the outcome of the one before.
 type sessionPool struct {
 	mu    sync.Mutex
-	idle  map[borrower][]pooledSession // oldest first
-	count int
+	idle  tenantPool[borrower, pooledSession]
 	swept time.Time
 }
 
@@ -44,10 +41,9 @@ type pooledSession struct {
 func (p *sessionPool) take(to borrower, claims *token.Claims, now time.Time) pooledSession {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if idle := p.idle[to]; len(idle) > 0 {
+	if idle := p.idle.stack(to.Tenant, to); len(idle) > 0 {
 		if s := idle[len(idle)-1]; now.Sub(s.used) < pooledTTL {
-			p.idle[to] = idle[:len(idle)-1]
-			p.count--
+			p.idle.pop(to.Tenant, to)
 			return s
 		}
 	}
@@ -72,20 +68,13 @@ func (s pooledSession) nextLease(claims *token.Claims) pooledSession {
 func (p *sessionPool) put(to borrower, s pooledSession) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.idle == nil {
-		p.idle = map[borrower][]pooledSession{}
-	}
-	if p.count < maxPooled {
-		p.idle[to] = append(p.idle[to], s)
-		p.count++
-	}
+	p.idle.push(to.Tenant, to, s)
 }
 
 func (p *sessionPool) forget(to borrower) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.count -= len(p.idle[to])
-	delete(p.idle, to)
+	p.idle.drop(to.Tenant, to)
 }
 
 func (p *sessionPool) sweep(now time.Time) {
@@ -94,12 +83,6 @@ func (p *sessionPool) sweep(now time.Time) {
 	if now.Sub(p.swept) < poolSweep {
 		return
 	}
-	p.swept, p.count = now, 0
-	for to, idle := range p.idle {
-		idle = slices.DeleteFunc(idle, func(s pooledSession) bool { return now.Sub(s.used) >= pooledTTL })
-		if p.idle[to] = idle; len(idle) == 0 {
-			delete(p.idle, to)
-		}
-		p.count += len(idle)
-	}
+	p.swept = now
+	p.idle.sweep(func(_ borrower, s pooledSession) bool { return now.Sub(s.used) >= pooledTTL })
 }
