@@ -15,6 +15,7 @@ func RunsCode(q *grid.Query) bool { return string(q.Method) != events.Method }
 const (
 	priceRead     = 5 * sandbox.FuelPerMicrosecond
 	priceReadByte = 10
+	priceEvent    = sandbox.FuelPerMicrosecond / 20
 )
 
 // readEvents needs no migration of an instance, since none can change its events.
@@ -41,5 +42,5 @@ func (r *Runner) readEvents(q Run) (fuel int64, err error) {
 	}
 	page.Index = s.Index
 	r.host.reply = page.Append(r.host.reply[:0])
-	return priceRead + priceReadByte*int64(len(r.host.reply)), err
+	return priceRead + priceEvent*int64(len(page.Events)) + priceReadByte*int64(len(r.host.reply)), err
 }

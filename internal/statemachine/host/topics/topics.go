@@ -163,6 +163,13 @@ func (t *Topic) trim(to Store, l *limits.Topics) error {
 	return nil
 }
 
+const (
+	// eventBytes is what an event counts for in a read, beside its body. Even an empty one costs a gateway its id and its lines.
+	eventBytes = 16
+	// maxPageBytes is the most that Publish puts in a page: one event of the largest size.
+	maxPageBytes = events.MaxBodyBytes + binary.MaxVarintLen32
+)
+
 // Read answers a request, with at least one event if there is any. It leaves the page's Index unset.
 func (t *Topic) Read(from Data, q events.Request, lives Lives, maxBytes *limits.Bytes) (events.Page, error) {
 	if err := t.open(from, []byte(q.Topic), lives); err != nil {
@@ -175,15 +182,20 @@ func (t *Topic) Read(from Data, q events.Request, lives Lives, maxBytes *limits.
 	number := t.locate(q.After, lives, &answer)
 	for size := 0; number <= t.next && t.err == nil && !maxBytes.Reached(size); number++ {
 		p := t.page(number)
+		if len(p.bodies) > maxPageBytes {
+			return events.Page{}, errMalformed
+		}
 		id := events.ID{Number: p.before.Number, Life: p.life}
 		for r := wire.Read(slices.Clone(p.bodies)); r.More(); {
+			if maxBytes.Reached(size) {
+				return answer, t.err
+			}
+			body := r.Bytes()
 			if id.Number++; id.Number > answer.From.Number {
-				answer.Events = append(answer.Events, events.Event{ID: id, Body: r.Bytes()})
-			} else {
-				r.Bytes()
+				answer.Events, size = append(answer.Events, events.Event{ID: id, Body: body}), size+eventBytes+len(body)
 			}
 		}
-		if size += 1 + len(p.bodies); id != p.last() && p.count > 0 {
+		if size++; id.Number != p.last().Number {
 			t.err = errMalformed
 		}
 	}
