@@ -58,11 +58,10 @@ func (w *shard) scope(t *handler, code sandbox.Program) sandbox.Program {
 // destroyed reports whether the running handler has destroyed its instance.
 func (t *handler) destroyed() bool { return t.scoped && t.service.shard.instance.Destroyed }
 
-// instanceHasRoom reports whether the handler's instance, if any, may hold more records. An outcome finishes what has begun, so only
-// its partition's room bounds that.
+// instanceHasRoom reports whether the handler's instance, if any, may hold more records.
 func (t *handler) instanceHasRoom(more int) bool {
-	return !t.scoped || t.message.Kind == sandbox.KindOutcome ||
-		t.service.account.AllowsInstance(t.instance, t.staged().Sent.Charge()+t.timerBytes, more)
+	return !t.scoped ||
+		t.service.account.AllowsInstance(t.instance, t.staged().Sent.Charge()+t.timerBytes, more, t.message.Kind == sandbox.KindOutcome)
 }
 
 // namedTimers counts those that the handler's service or instance had when it began, and has not destroyed.

@@ -9,6 +9,9 @@ type Holding struct {
 // instanceWeight is how many times an instance's records count against it. So it is refused long before its partition is.
 const instanceWeight = 4
 
+// finishingWeight is that for what an outcome's handler adds. It has more room, to finish what has begun, but not all of the partition's.
+const finishingWeight = 2
+
 // Divide makes this a partition's account, before any record is counted.
 func (a *Account) Divide() {
 	if a.instances == nil {
@@ -33,7 +36,11 @@ func (a *Account) CountFor(key string, timers, bytes int) {
 func (a *Account) HoldingOf(key string) Holding { return a.instances[key] }
 
 // AllowsInstance reports whether an instance may have more bytes, beside some that its running handler has added.
-func (a *Account) AllowsInstance(key string, added, more int) bool {
-	held := instanceWeight * max(0, a.instances[key].Bytes+added)
+func (a *Account) AllowsInstance(key string, added, more int, finishing bool) bool {
+	weight := instanceWeight
+	if finishing {
+		weight = finishingWeight
+	}
+	held := weight * max(0, a.instances[key].Bytes+added)
 	return a.Allows(held, held, more)
 }
