@@ -45,10 +45,10 @@ var fixed = map[string]string{
 	"tenants': a key's layout, the size of a list, or a weight": `host.outwaitedQuota host.nextSecond host.rowKeyBytes scheduler.RingQueues scheduler.maxLead registry.maxAudience registry.maxOrigins registry.maxUserKeys registry.maxUserKeyBytes registry.minCores registry.tokenShare registry.weighedModules registry.operatorsShare replica.questionShare record.smallShare`,
 	"the size of a page of a service's lists or log":            `host.defaultListed host.maxListed host.maxListedBytes host.defaultExcerpt registry.maxFormerOwners registry.keptEdits`,
 	"classes': a layout, a weight, or the size of a sketch": `instances.MaxPrefixBytes instances.recordBytes instances.hotPlaces instances.tries
-		instances.exceptionsFollow instances.keptModules instances.leftAt instances.nameAt host.drawPeriod host.leastSteps budgets.instanceWeight tickets.ownedBytes`,
+		instances.exceptionsFollow instances.keptModules instances.leftAt instances.nameAt host.drawPeriod host.leastSteps budgets.instanceWeight budgets.finishingWeight tickets.ownedBytes`,
 	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
-		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.maxSpareFrames queries.idleTime queries.leastBytes`,
-	"topics': a layout, a price, or a weight":                      `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes`,
+		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.reserveShare queries.maxSpareFrames queries.idleTime queries.leastBytes`,
+	"topics': a layout, a price, or a weight":                      `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes topics.eventBytes`,
 	"the pace of modules, which are a few bytes in the simulation": `registry.timePerModuleByte registry.moduleBurst`,
 	"a real core's, of which the simulation has none":              `host.yieldWork`,
 	"a lease's, which only real gateways have":                     `router.renewals`,
