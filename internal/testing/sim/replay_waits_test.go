@@ -83,3 +83,21 @@ func TestAServiceDoesNotWaitForTheCompilingOfANeighboursModule(t *testing.T) {
 		s.expect(waited < 3*time.Second, "a service whose code is compiled waited %v", waited)
 	})
 }
+
+func TestAReplicaThatLacksItsGroupsCompiledCodeIsNotReady(t *testing.T) {
+	if knownbug.Open(t, "P5007", `it is ready, and has compiled no module`) {
+		return
+	}
+	scenario(t, calm(1, 3), func(s *simulation) {
+		c, m := s.deployOn(0)[0], s.follower(s.groups[0])
+		s.outcomeOf(s.ask(c, testservice.Task{}))
+		s.pass(time.Minute) // until the module is in a checkpoint
+		m.kill()
+		clear(m.compiled)
+		m.hardware.Hung = []string{"compile"}
+		m.start()
+		s.pass(10 * time.Second)
+		s.expect(!m.replica.Health().Ready || len(m.compiled) > 0, "it is ready, and has compiled no module")
+		m.hardware.Hung = nil
+	})
+}

@@ -115,6 +115,9 @@ func (u *Universe) send(sender *Life, l link, frame []byte) {
 	if l.channel == grid.Bulk {
 		perByte = max(perByte, u.Weather.BulkByte)
 	}
+	if u.ByteTime != nil {
+		perByte = max(perByte, u.ByteTime(l.from, l.to))
+	}
 	at := max(u.now+delay, u.links[l]) + time.Duration(len(frame))*perByte
 	u.links[l] = at
 	u.After(at-u.now, arrive)

@@ -19,6 +19,8 @@ type Universe struct {
 	Rand *rand.Rand
 	// Weather applies to every link.
 	Weather Weather
+	// ByteTime, if set, returns how long a byte takes from one node to another, or 0 for a fast link.
+	ByteTime func(from, to grid.NodeID) time.Duration
 	// Tap, if set, sees each frame as it is sent.
 	Tap func(from, to grid.NodeID, frame []byte)
 	// Forge, if set, returns what is to be sent in place of each frame. It must not write to that.

@@ -65,10 +65,10 @@ type Observer interface {
 	CallsFrom(service string, seed uint64) uint64
 }
 
-// Load returns the program for code that came from Module, and false for any other.
+// Load returns the program for code that begins as a Module does, and false for any other.
 func Load(code []byte, observer Observer) (sandbox.Program, bool) {
 	edition, ok := bytes.CutPrefix(code, []byte(magic))
-	if !ok || len(edition) != 1 {
+	if !ok || len(edition) == 0 {
 		return nil, false
 	}
 	return program{edition[0], observer}, true
