@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outside"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/simworld"
 )
 
@@ -23,7 +24,8 @@ type rig struct {
 	regained func(grid.GroupID)
 	hosts    []string
 	version  uint64
-	silent   bool // the registry is
+	quota    uint32 // of each tenant
+	silent   bool   // the registry is
 	asked    int
 	acks     bool
 	body     []byte // of each response
@@ -71,7 +73,7 @@ func (r *rig) Ask(_ grid.GroupID, _ *control.Question, timeout time.Duration, do
 		r.After(timeout, func() { done(nil, fmt.Errorf("no response")) })
 		return
 	}
-	policy := &request.EgressPolicy{Version: r.version, Rules: &request.EgressRules{Hosts: r.hosts}}
+	policy := &request.EgressPolicy{Version: r.version, Quota: r.quota, Rules: &request.EgressRules{Hosts: r.hosts}}
 	report := &control.Report{Registry: control.Append(nil, request.NewResponse(policy, nil))}
 	r.After(time.Millisecond, func() { done(report, nil) })
 }
@@ -142,6 +144,20 @@ func TestHostsThatHangHoldUpNoOtherHostOrTenant(t *testing.T) {
 	r.expect(t, 10_000, outside.Declined, "")
 	if s := r.sender; len(s.jobs)+len(s.ordered)+len(s.active)+len(s.starved)+s.flights+s.bytes > 0 || s.ticking {
 		t.Errorf("at rest it still has %d jobs, %d flights and %d bytes", len(s.jobs), s.flights, s.bytes)
+	}
+}
+
+func TestAHostThatHangsLeavesSomeOfItsTenantsQuota(t *testing.T) {
+	if knownbug.Open(t, "P4304", `the healthy host has been sent nothing`) {
+		return
+	}
+	r := newRig("hangs:80", "fine:80")
+	r.quota = 100
+	r.offer("acme", "hangs:80", 100)
+	r.pass(time.Second)
+	r.offer("acme", "fine:80", 1)
+	if r.pass(10 * time.Second); r.sent["acme fine:80"] == 0 {
+		t.Errorf("the healthy host has been sent nothing, and the other %d requests", r.sent["acme hangs:80"])
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/rustbuild"
 	"meridian/internal/testing/slow"
 )
@@ -327,4 +328,21 @@ func TestOpenRequestsOutliveARolloutAcrossFormats(t *testing.T) {
 	if u.contains(u.fetch("own", "wait", "later %s/secret secret", site.URL), "replied 418 texttrue"); site.seen(u, "rolled") < 2 || site.seen(u, "rolled-once") != 1 {
 		t.Errorf("the server has seen %v", site.keys)
 	}
+}
+
+func TestARolloutLosesNoOpenRequest(t *testing.T) {
+	slow.Only(t)
+	if knownbug.Open(t, "P4301", `rolled-once lost`) {
+		return
+	}
+	next, site, u := gridtest.Successor(t), newWebsite(t, httptest.NewServer), newFetchersUser(t, "--groups 1 --replicas 3")
+	u.run("deploy ./fetcher --address own")
+	u.run("egress allow %s", site.host)
+	u.startHeld(site, "own", "rolled")
+	if said, err := exec.CommandContext(u.Context(), next, "rollout", "--dir", u.gridDir()).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	site.release()
+	u.waitUntil("both have their outcomes", func() bool { return strings.Count(u.fetch("own", "list", ""), "\n") == 2 })
+	u.contains(u.fetch("own", "list", ""), "rolled-once replied 200")
 }

@@ -79,13 +79,9 @@ func TestALargeCallIsLoggedOnceOnSlowLinks(t *testing.T) {
 		c := s.deployOn(0)[0]
 		s.outcomeOf(s.ask(c, testservice.Task{}))
 		s.expectReplicatedOnce(0, "call", func(size int) {
-			from, sent := s.newSession(c), false
-			from.attempt = func(c *call) { // so every resend is the gateway's
-				if !sent || s.ByteTime == nil {
-					s.attemptThrough(s.gateways[0], c)
-				}
-				sent = true
-			}
+			from := s.newSession(c)
+			from.patience = time.Minute // so every resend is the gateway's
+			from.attempt = func(c *call) { s.attemptThrough(s.gateways[0], c) }
 			s.perform(from, largeCall(size))
 		})
 	})
@@ -170,7 +166,7 @@ func TestAMovesCommitDoesNotWaitBehindModules(t *testing.T) {
 		id := s.pauseOnceChecked(hot)
 		defer s.slowLinks(16, toAndFrom(1))()
 		s.give(others)
-		s.pass(100 * time.Millisecond)
+		s.pass(2 * time.Second) // by when all the modules are in the stream
 		s.setPaused(id, false)
 		s.pass(30 * time.Second)
 		s.expect(s.longestWait(hot, 0) < 3*time.Second, "a call to the moved service waited %v", s.longestWait(hot, 0))
