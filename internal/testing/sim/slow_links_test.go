@@ -52,9 +52,9 @@ func paddedModule(number, size int) []byte {
 	return append(testservice.Module(1), bytes.Repeat([]byte{byte(number)}, size)...)
 }
 
-// expectReplicatedOnce has links within a group of 3 take 6 s for something of 750 KB, which send gives to that group.
+// expectReplicatedOnce has links within a group of 3 take 8 s for something of 1 MB, which send gives to that group.
 func (s *simulation) expectReplicatedOnce(g grid.GroupID, what string, send func(size int)) {
-	const size, followers = 750_000, 2
+	const size, followers = 1_000_000, 2
 	sent := s.countBytes(within(g))
 	defer s.slowLinks(1, within(g))()
 	send(size)
@@ -181,6 +181,9 @@ func TestAnOrderOfSmallServicesReachesAFarGroup(t *testing.T) {
 	shape.limits = func(l *limits.Set) { l.Move.SmallBytes.Set(limits.Default().Move.SmallBytes.Get()) }
 	scenario(t, shape, func(s *simulation) {
 		_, order := s.crowdOn(30, 400_000)
+		for _, m := range s.groups[1].members {
+			m.hardware.Latency = 50 * time.Millisecond // as in the buffer of a full link
+		}
 		defer s.slowLinks(4, toAndFrom(1))()
 		var reasons []string
 		for _, m := range s.give(order).Moves {
@@ -211,19 +214,21 @@ func TestASourceSendsEachByteOnceToAFarGroup(t *testing.T) {
 	})
 }
 
-// The follower would replay its log in 2 s, and its delta needs a minute.
+// The follower would replay its log in under 10 s, and its delta needs over a minute.
 func TestAFollowerGivesUpASlowDeltaWhenItsGroupNeedsIt(t *testing.T) {
 	if knownbug.Open(t, "S5008", `the follower kept its delta for`) {
 		return
 	}
 	scenario(t, deltaShape(1, 3), func(s *simulation) {
 		g := s.groups[0]
-		stop := s.keepFull(g, s.deployOn(0)[0])
+		services := s.deployOn(0, 0)
+		stop := s.keepFull(g, services[0])
 		leader, behind := g.leader(), s.follower(g)
-		s.Weather.BulkByte = time.Millisecond
 		behind.hardware.Hung = []string{"machine"}
-		s.pass(10 * time.Second)
-		behind.hardware.Hung = nil
+		s.pass(4 * time.Second)
+		s.fill(services[1], deltaStateBytes)
+		s.pass(time.Second)
+		behind.hardware.Hung, s.Weather.BulkByte = nil, 20*time.Microsecond
 		s.expectEvent("delta begun")
 		stop()
 		s.pass(time.Second)
