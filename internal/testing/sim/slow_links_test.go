@@ -234,7 +234,7 @@ func TestAFollowerGivesUpASlowDeltaWhenItsGroupNeedsIt(t *testing.T) {
 		s.pass(time.Second)
 		leader.kill()
 		lost := s.Now()
-		s.expectEvent("delta given up")
+		s.expectEvent("state opened after a delta")
 		s.expect(s.Now()-lost < 3*time.Second, "the follower kept its delta for %v, while its group stood", s.Now()-lost)
 		s.Weather.BulkByte = 0
 		leader.start()
