@@ -7,14 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian/internal/identity/token"
-	"meridian/internal/testing/knownbug"
 )
 
-// A write that is blocked counts as a client that doesn't read. That is true only if the socket takes little more than it can send.
+// P5024: a write that is blocked counts as a client that doesn't read. That is true only if the socket takes little more than it can send.
 func TestAListenersSocketShowsASlowReadersProgress(t *testing.T) {
-	if knownbug.Open(t, "P5024", `the socket has no limit on unsent bytes`) {
-		return
-	}
 	g := newTestGrid(t)
 	gateway := g.open(0, Config{})
 	gateway.listen(g.token(token.Claims{Role: token.Call}), "quiet", false)

@@ -114,6 +114,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [U1](U1-a-state-given-up-before-asking-for-the-copy.md): a replica gave up its state before it had asked its peers for a copy.
 - [L1101](L1101-a-refused-call-ran-after-a-move.md): a call was refused as `unknown_address`, and ran afterwards.
 - [S2400](S2400-replicas-waited-for-each-others-copies.md): a group's replicas waited for each other's copies.
+- [S5006](S5006-a-moves-commit-waits-behind-modules.md): a moved service answers nothing while its commit waits behind modules.
 
 ## Two steps of recovery waited for each other
 
@@ -380,6 +381,11 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P1841](P1841-replacing-the-only-gateway-failed-halfway.md): replacing the only gateway failed halfway.
 - [L4010](L4010-revive-discarded-a-live-group.md): a second `revive --yes` discarded the confirmed calls of a group that was alive.
 - [L5045](L5045-a-repeated-deletion-replaced-its-export.md): a repeated `delete --export` replaced the file for which the first then deleted the service.
+- [P4321](P4321-a-replacement-could-not-start-beside-a-larger-group.md): a replacement could not start once a group had another size.
+- [P4322](P4322-revive-chose-a-smaller-group.md): `revive` put a service on a smaller group, though a large one had room.
+- [P5042](P5042-a-waiting-drain-undid-its-undoing.md): a `drain` that was still waiting closed its group again after `drain --undo`.
+- [S5041](S5041-up-met-the-foundings-of-a-killed-up.md): `up` met the foundings of a killed `up`.
+- [S4119](S4119-a-classes-import-could-not-be-run-again.md): a class's import could not be run again once an instance had changed.
 
 ## Work was not charged at its real cost
 
@@ -412,6 +418,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S4113](S4113-a-paused-order-stalled-its-services.md): a paused order stalled its services.
 - [S4114](S4114-a-paused-staged-copy-hung-a-drain.md): a paused staged copy made a drain wait for good.
 - [P4307](P4307-timers-due-together-stopped-their-partition.md): timers that fell due together stopped their partition for seconds.
+- [H4209](H4209-one-scan-after-deletes-holds-its-group.md): one query that scans after many deletes holds its whole group.
+- [H4211](H4211-an-imported-topic-holds-up-others.md): one tenant's imported topics held up other tenants' events.
+- [P4312](P4312-destroyed-instances-fill-a-quota.md): destroyed instances that have published fill a quota for good.
 
 ## A queue or a table had no bound
 
@@ -433,6 +442,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P550](P550-a-floods-first-calls-wait.md): the first calls of a flood waited for seconds.
 - [P640](P640-the-warm-up-lets-a-flood-in.md): one resend lifted the cap on a flood.
 - [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
+- [H4212](H4212-listeners-that-dont-read-fill-sockets.md): listeners that didn't read filled the gateway's sockets.
+- [P5024](P5024-a-slow-listener-is-cut.md): a listener that reads steadily is cut as one that doesn't read.
+- [S4106](S4106-a-large-open-request-stopped-a-revival.md): a large open request stopped a revival, and all later backups.
 
 ## One limit was shared by things that should not compete
 
@@ -475,6 +487,16 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S2322](S2322-a-quota-blocked-abandon.md): a tenant's quota of CPU blocked `meridian abandon`.
 - [P2323](P2323-overdue-services-hid-another-tenants.md): one tenant's overdue services hid another's from its metrics.
 - [P4325](P4325-tokens-shared-a-limit-of-listeners.md): a token's first subscription was refused for what other tokens had open.
+- [H4207](H4207-one-tenants-queries-crowd-out-others.md): one tenant's queries to a class got other tenants' queries refused.
+- [H4208](H4208-one-tenants-users-fill-the-pool-of-sessions.md): one tenant's users shut another tenant's HTTP calls out.
+- [H4210](H4210-one-tenants-events-fill-a-gateway.md): one tenant's events take much of a gateway's memory.
+- [P4304](P4304-a-hanging-host-takes-its-tenants-quota.md): a host that hangs takes its tenant's whole quota.
+- [P4308](P4308-a-full-table-of-sessions-stalls-old-ones.md): a full table of sessions stalls the old sessions too.
+- [P4309](P4309-one-instances-queries-crowd-out-its-neighbours.md): one instance's queries got its neighbours' queries refused.
+- [P4310](P4310-queries-get-calls-refused.md): queries take a tenant over its quota of CPU, and its calls are refused.
+- [P4311](P4311-an-instance-passes-its-share-through-outcomes.md): an instance passed its share through outcomes.
+- [S4111](S4111-listeners-hear-nothing-at-a-quota.md): while a tenant was at its quota of CPU, its listeners heard nothing.
+- [P5022](P5022-a-renewed-token-counts-polls-twice.md): renewing a token counts a Go client's long polls twice.
 
 ## A token or a key was trusted with too much, or for too long
 
@@ -510,6 +532,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [H5020](H5020-a-long-poll-outlived-its-token.md): a long poll over plain HTTP outlived its token.
 - [H5301](H5301-an-api-call-outlived-its-token.md): a revoked token got its deferred replies through the API.
 - [H5302](H5302-a-gateway-was-told-the-time-of-an-outage.md): tokens that had expired during an outage got in after it.
+- [H4213](H4213-a-stranger-writes-into-metrics.md): another tenant wrote its own text into a private service's metrics.
 
 ## An error or a report said more than was known
 
@@ -657,6 +680,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P818](P818-a-stray-node-names-the-formats.md): one node on the new build made a rollout fail.
 - [P971](P971-a-full-disk-ended-its-alert.md): the alert for a full disk ended when the disk was too full to start on.
 - [L1520](L1520-a-cut-off-gateway-condemned-a-live-group.md): a gateway with cut links let `revive` end a live group.
+- [P5007](P5007-a-replica-without-compiled-code-is-ready.md): a replica with no compiled code is called ready.
+- [S4120](S4120-can-stop-ignored-cut-links.md): `can-stop` said yes, though the replicas that stayed couldn't reach each other.
+- [S4121](S4121-a-group-of-5-was-shown-as-3-of-3.md): a group of 5 with two dead replicas was shown as healthy, 3 of 3.
 
 ## A timeout gave up on work that was only slow
 
@@ -672,6 +698,14 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4303](P4303-a-backlog-lost-every-request.md): under a steady backlog, every request to a healthy server was sent and then `Lost`.
 - [S5023](S5023-a-large-event-never-came-on-a-slow-link.md): Go listeners on a slow link never got a large event.
 - [P4301](P4301-a-restart-lost-open-requests.md): a planned restart of the gateways lost or repeated requests that took over 2 s.
+- [S5000](S5000-a-deploy-is-logged-again-and-again.md): one deploy stops the registry, if its links are slow.
+- [S5001](S5001-a-module-never-reaches-a-far-group.md): a module doesn't reach a far group, and blocks the registry's stream to it.
+- [S5002](S5002-a-large-call-is-logged-again-and-again.md): one client's large calls stop a group, if its links are slow.
+- [S5003](S5003-large-queries-stop-their-groups-calls.md): a few large queries over a slow link stop all calls to their group.
+- [P5004](P5004-small-moves-to-a-far-group-are-aborted.md): an order of small services to a far group is mostly aborted.
+- [P5005](P5005-each-far-replica-fetches-its-own-copy.md): each replica of a far group fetches its own copy.
+- [P5025](P5025-large-results-cross-a-link-three-times.md): many large results cross a gateway's link three times.
+- [S5008](S5008-a-needed-follower-keeps-a-slow-delta.md): a follower keeps a slow delta while its group waits for it.
 
 ## A wait had no end, or a retry chose the same target
 
@@ -716,6 +750,9 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S4110](S4110-listeners-stayed-on-a-cut-off-gateway.md): listeners stayed on a gateway that was cut off, and heard nothing.
 - [P5021](P5021-a-paused-gateway-ended-subscriptions.md): one paused gateway ended subscriptions, though another was well.
 - [P4302](P4302-a-gateway-without-rules-rejected-requests.md): while the registry was down, a gateway that had not yet sent for a tenant rejected its requests.
+- [S4122](S4122-a-long-poll-blocked-the-next-rollout.md): one long poll blocked the next rollout, and so the way back.
+- [S4124](S4124-text-that-is-not-utf-8-hung-a-command.md): text that is not UTF-8 hung a command for a minute.
+- [S5290](S5290-a-lost-question-leaves-a-halt-forgotten.md): a replica stays on the old build, since its peers have forgotten their halt.
 
 ## Load was misjudged, or outran a machine
 
