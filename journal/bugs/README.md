@@ -280,6 +280,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P945](P945-one-fast-clock-failed-exports.md): one gateway's fast clock still failed every `export`.
 - [P1527](P1527-expired-tokens-count-after-an-outage.md): after an outage, expired tokens still count (fixed in part).
 - [L1653](L1653-an-outage-was-taken-for-a-wait-for-a-quota.md): an outage was taken for a wait for a quota.
+- [S5201](S5201-one-pause-made-a-copy-wait-for-minutes.md): after one pause, a copy waited minutes for a silent passer.
 
 ## Accepted work was dropped when it failed or had no room
 
@@ -841,6 +842,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [A6](A6-restarts-piled-the-leaders-in-one-zone.md): restarts piled the leaders in one zone.
 - [A7](A7-an-undone-drain-went-on.md): `drain --undo` left its moves running.
 - [P5200](P5200-a-penalty-was-counted-as-load.md): one long step made a quiet service the busiest.
+- [P5202](P5202-far-passers-slowed-a-copy.md): passing pages on between far replicas slowed a copy.
 
 ## Slips and omissions with no common cause
 

@@ -142,3 +142,12 @@ func TestOnlyTheReplicaThatMadeAStripeSlowIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+// S5201: the next passer may be dead, and a takeover may be waiting for the copy.
+func TestAStripeThatMetAPauseDoesNotMakeTheWaitForAPasserLong(t *testing.T) {
+	p, _ := pullerOf(t, 1, host.Copy{})
+	p.judge(p.pulls[0], &window{taken: 1, route: route{passer: 2, waited: 10 * time.Minute}}, grid.NodeID{Group: 1})
+	if got := p.passersPatience(); got > p.longestUsualWait() {
+		t.Errorf("a silent passer is given %v", got)
+	}
+}

@@ -137,6 +137,7 @@ func (p *Puller) judge(l *pull, w *window, origin grid.NodeID) {
 	weigh := func(group grid.GroupID, wait time.Duration) (slow bool) {
 		r := &p.end(group).roster
 		slow = r.usual != 0 && p.isSlow(r, wait)
+		wait = min(wait, max(p.longestUsualWait(), 2*r.usual)) // one late stripe may only have met a pause
 		r.usual += (max(wait, usualStripes) - r.usual) / usualStripes
 		return slow
 	}
@@ -238,7 +239,10 @@ func (p *Puller) countPassed(l *pull, w *window, got page) {
 		l.earlySince = 0
 	}
 	// Passing on saves work, but moves what is left of it to the receivers, who have the most to do. So a large copy goes directly once it has its source to itself.
-	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone && p.Limits.LoneBytes.Reached(l.left()) {
+	// So does any whose passer is far, since each stripe waits for two hops.
+	passer := grid.NodeID{Group: p.Self.Group, Index: uint16(w.passer)}
+	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone &&
+		(p.Limits.LoneBytes.Reached(l.left()) || passer != p.Self && p.Limits.FarPasser.Reached(p.World.RoundTrip(passer))) {
 		p.Event("lone copy went directly")
 		l.alone = true
 	}
