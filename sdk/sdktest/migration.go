@@ -40,8 +40,10 @@ func (g *Grid) runMigration(s *service, code sdk.Service, name string) error {
 		return unknown(name)
 	}
 	return g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
-		h.migrated = append(slices.Clip(h.migrated), name)
-		return code.Migrations[name](c)
+		migrated := append(slices.Clip(h.migrated), name)
+		err := code.Migrations[name](c)
+		h.migrated = migrated // even after Destroy, it has written the form of its own place in the plan
+		return err
 	})
 }
 

@@ -81,6 +81,14 @@ func (p Plan) String() string {
 	return strings.Join(names, ", ")
 }
 
+// StoredBytes is about the most that a partition's record of these takes: each one's name, its run, and its place in 16 modules' plans.
+func (p Plan) StoredBytes() (n int64) {
+	for _, m := range p {
+		n += int64(len(m.Name)) + 48
+	}
+	return n
+}
+
 // Nameless returns a plan of runs whose names are not known, or don't matter.
 func Nameless(runs []uint64) (p Plan) {
 	for _, run := range runs {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	apiv1 "meridian/api/v1"
@@ -9,6 +10,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
 )
 
 // The registry keeps each class's migrations.History, and a partition gets its module and its plan together: in its row, or in the order
@@ -69,25 +71,12 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 	}
 	h := migrations.New()
 	h.Merge(seen)
+	if err := r.vetRosters(s, h.Migrations, nil); err != nil {
+		return err
+	}
 	r.recallModules(h, r.partitionsBeside(s)[0])
 	r.beginHistory(s, h)
 	return nil
-}
-
-// recallModules adds the modules that a partition's earlier rows show to have brought a migration. Format 27's lists name only some.
-func (r *Registry) recallModules(h migrations.History, s *record.Service) {
-	for then := range record.Each[record.Service](r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, r.state.Version)) {
-		if h.Knows(then.Module) || len(then.Migrated) == 0 {
-			continue
-		}
-		for _, m := range h.Modules {
-			plan := h.At(m.InForce)
-			if i := slices.Index(plan.Runs(), then.Migrated[len(then.Migrated)-1]); i >= 0 {
-				h.Record(then.Module, plan[:i+1])
-				break
-			}
-		}
-	}
 }
 
 // planUpgrade returns what is to be in force in a partition after an upgrade.
@@ -97,23 +86,26 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 		return nil, conflict("nothing was changed, since some instances may have run the migration %q already: an earlier release has forgotten the name of one "+
 			"that was taken back. If this is another, add --again with any label. If it is that one, first make it pass over the data that has the new form", u.Migration)
 	}
+	if err := r.vetUnrecorded(h, s, u); err != nil {
+		return nil, err
+	}
 	plan := h.Next(nil, u.Module.Hash, u.Migration, run)
 	if h.Knows(u.Module.Hash) {
-		return plan, fits(h, plan)
+		return plan, cmp.Or(vetRerun(h, s, u), r.vetGrowth(h, s, plan))
 	}
 	// A new module inherits the present plan. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
 	var first []byte
 	seen := map[string]bool{}
 	for _, p := range r.partitionsBeside(s) {
-		module := p.Module
-		if p.ModuleBeforeRevival != nil {
-			module = p.ModuleBeforeRevival
-		}
+		module := meantModule(p)
 		if p.Deleted || seen[string(module)] {
 			continue
 		}
 		seen[string(module)] = true
 		present, known := h.Of(module)
+		if !known { // the revival has lost it, and vetUnrecorded has passed what follows the backup's code
+			present, known = h.Of(p.Module)
+		}
 		if next := h.Next(present, u.Module.Hash, u.Migration, run); known && first == nil {
 			first, plan = module, next
 		} else if known && !next.Equal(plan) {
@@ -122,12 +114,59 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 				"First upgrade the class to the one that you mean", first, others, module, present)
 		}
 	}
-	return plan, fits(h, plan)
+	return plan, r.vetGrowth(h, s, plan)
 }
 
-func fits(h migrations.History, plan migrations.Plan) error {
+// vetRerun refuses to run one of a known module's migrations once more, while another leaves force. That other may have undone it,
+// and an instance that has slept through it would be migrated twice in a row.
+func vetRerun(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) error {
+	plan, _ := h.Of(u.Module.Hash)
+	if u.Again == "" || plan.Has(migrationRun(u)) || plan.Repeated(grid.MigrationRun(u.Migration, "")) == 0 {
+		return nil
+	}
+	present, _ := h.Of(meantModule(s))
+	if leaving := slices.DeleteFunc(present, func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
+		return conflict("nothing was changed, since this module would take %v out of force, and an instance that has not run that would run %q twice in a row. "+
+			"Upgrade to a new build that has all of these migrations", leaving, u.Migration)
+	}
+	return nil
+}
+
+// meantModule is the one that a partition was last upgraded to, whatever a revival has given it.
+func meantModule(s *record.Service) []byte {
+	if s.ModuleBeforeRevival != nil {
+		return s.ModuleBeforeRevival
+	}
+	return s.Module
+}
+
+func (r *Registry) vetGrowth(h migrations.History, s *record.Service, plan migrations.Plan) error {
 	if err := h.Fits(plan); err != nil {
 		return conflict("%v", err)
+	}
+	if all := migrations.Plan(h.Migrations).Plus(plan...); len(all) > len(h.Migrations) {
+		return r.vetRosters(s, all, all[len(h.Migrations):])
+	}
+	return nil
+}
+
+// vetRosters refuses migrations whose record in every partition would take a tenant further beyond its bytes than accepted work may.
+// A partition can't refuse its row. All count, since the partitions may have yet to get the earlier ones.
+func (r *Registry) vetRosters(s *record.Service, all, added migrations.Plan) error {
+	t, ok := r.tenants.Get(s.Tenant)
+	if !ok || t.View.Quotas.GetBytes() == 0 {
+		return nil
+	}
+	quota, partitions := t.View.Quotas.GetBytes(), int64(len(r.partitionsBeside(s)))
+	needed := partitions * added.StoredBytes()
+	if needed > 0 {
+		for _, stored := range t.Bytes {
+			needed += stored
+		}
+	}
+	if needed = max(needed, partitions*all.StoredBytes()); needed-quota > max(quota/8, 1<<20) {
+		return request.Refuse(request.Response_FULL, "%s: each of the class's %d partitions records its migrations, so it would store %d, and may store %d",
+			grid.OverQuotaOf(s.Tenant, "bytes"), partitions, needed, quota)
 	}
 	return nil
 }

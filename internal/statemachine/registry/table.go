@@ -104,10 +104,15 @@ func encodeForOthers(row *control.Row) []byte {
 }
 
 func (r *Registry) tellRows(group uint32, rows [][]byte, urgent bool) {
-	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
-		if r.env.Streams.Send(grid.GroupID(group), control.EncodeRows(r.state.Version, chunk)); urgent {
+	for len(rows) > 0 {
+		n, most := 1, r.limits.RowsPerMessage.Clamp(len(rows))
+		for size := len(rows[0]); n < most && size+len(rows[n]) <= grid.MaxFrameBytes/16; n++ { // one row is far less, even with a plan
+			size += len(rows[n])
+		}
+		if r.env.Streams.Send(grid.GroupID(group), control.EncodeRows(r.state.Version, rows[:n])); urgent {
 			r.env.Streams.Hurry(grid.GroupID(group))
 		}
+		rows = rows[n:]
 	}
 }
 

@@ -54,6 +54,8 @@ func (t *target) migrateAndMove(stop context.Context, address string, done, botc
 			done.Add(1)
 		} else if strings.Contains(err.Error(), testservice.Excuse) {
 			botched.Add(1)
+		} else if !t.holds(!strings.Contains(err.Error(), "add --again"), Atomic, "%s refuses a migration with the new label %d: %v", address, count, err) {
+			return
 		}
 		where, _ := invoke(t.alive, t.run, apiv1connect.GridClient.Where, &apiv1.WhereRequest{Address: address})
 		var pairs map[string][]byte

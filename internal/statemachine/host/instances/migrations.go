@@ -48,7 +48,7 @@ func (s *Scope) migrate(m *sandbox.Message, fuel int64) (used int64, err error) 
 		if used += more; err != nil {
 			return used, migrationError(m, err, fuel)
 		}
-		if s.Trial == nil || used >= sandbox.MaxFuel || s.Destroyed || s.head.Keys == 0 {
+		if s.Trial == nil || used >= sandbox.MaxFuel || s.head.Keys == 0 {
 			break
 		}
 	}

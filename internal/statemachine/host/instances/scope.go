@@ -107,7 +107,8 @@ func (s *Scope) handle(m *sandbox.Message, fuel int64) (used int64, err error) {
 	case !s.OnlyMigrates:
 		used, err = s.runCode(m, fuel)
 	}
-	if err == nil && s.isNew && s.head.Keys > 0 {
+	// A migration writes the form of its own place in the plan, even after Destroy.
+	if migrated := m.Kind == sandbox.KindMigration && s.saved.Keys > 0; err == nil && s.isNew && !migrated && s.head.Keys > 0 {
 		summary, err = s.roster().summary()
 		s.head.migrated = summary.atBirth()
 	}
