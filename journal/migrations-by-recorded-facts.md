@@ -33,7 +33,7 @@ A migration keeps its place when a list is converted, so no instance's head is r
 ## What can't be known
 
 Format 27 lost two facts: whether a partition that lacks a migration began empty, and the name of a migration that was taken back and replaced. The grid refuses in both cases. The first needed one flag, `--lacking`.
-A third is lost and can't be noticed: a module that only inherited a migration which was then taken back. Returning to that one counts as new code, as it did in format 27.
+A third was thought to be lost beyond notice: the plan of a module that the lists don't name. The registry's earlier rows show such a module, so its plan is [replayed or refused](bugs/L5320-going-back-after-a-rollout-dropped-a-migration.md).
 
 ## Wrong guesses
 

@@ -29,3 +29,28 @@ func TestAMigrationChangesCodeAndDataOrNeither(t *testing.T) {
 		}
 	}
 }
+
+// L5323.
+func TestAMigrationThatDestroysItsInstanceSkipsNoLaterOne(t *testing.T) {
+	code := sdk.Service{
+		Calls: sdk.Calls{"get": func(c *sdk.Context, _ []byte) ([]byte, error) {
+			value, _ := c.Get("k")
+			c.Put("exists", []byte("yes"))
+			return value, nil
+		}},
+		Migrations: sdk.Migrations{
+			"afresh": func(c *sdk.Context) error { c.Destroy(); c.Put("k", []byte("afresh")); return nil },
+			"later":  func(c *sdk.Context) error { c.Put("k", []byte("later")); return nil },
+		},
+	}
+	g := sdktest.New()
+	g.DeployClass("c", code)
+	g.Call("c@first", "get", "")
+	g.Call("c@sleeper", "get", "")
+	if err := errors.Join(g.Migrate("c", code, "afresh"), g.Migrate("c", code, "later")); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := g.Call("c@sleeper", "get", ""); got != "later" {
+		t.Errorf("it has %q: %v", got, err)
+	}
+}

@@ -134,13 +134,12 @@ func TestAServiceRemembersItsMigrationsWhateverItsModule(t *testing.T) {
 				g.expect(strings.Contains(string(g.lastMigrated().Failure), "add --again"), fmt.Sprint(c.refused))
 				g.expect(g.host.rows[heir].service.module == v1, fmt.Sprint(c.refused))
 			}
-			before := runs
+			g.expect(runs, "2")
 			for range 2 { // a fresh one runs, once
 				g.orderMigration(heir, v2, 3)
-				g.expect(runs-before, "1")
+				g.expect(runs, "3")
 				g.expect(g.host.rows[heir].service.module == v2, "true")
 			}
-			g.expect(runs, "2")
 		})
 	}
 }

@@ -202,7 +202,11 @@ func (g *classBench) migration(h sandbox.Host, m *sandbox.Message) error {
 	if !strings.Contains(g.version, string(m.Method)) {
 		return sandbox.Reject("no such migration")
 	}
-	return h.Put([]byte("0"), slices.Concat(old, m.Method))
+	value := slices.Concat(old, m.Method)
+	if string(m.Method) == "D" { // it writes the instance afresh
+		return errors.Join(destroy(h, m), h.Put([]byte("0"), value))
+	}
+	return h.Put([]byte("0"), value)
 }
 
 func (g *classBench) upgrade(code, migration string, missed ...*apiv1.ClassMigration) (failure string) {
@@ -459,4 +463,14 @@ func TestAPartitionIsGivenTheMigrationsThatItHasMissed(t *testing.T) {
 	g.expect(g.upgrade("code", "", &apiv1.ClassMigration{Run: missed[0].Run}), "")
 	g.expect(g.upgrade("has A and B", "A", missed[1]), "")
 	g.expect(g.read("young"), "replied B")
+}
+
+// L5323.
+func TestAMigrationThatDestroysItsInstanceSkipsNoLaterOne(t *testing.T) {
+	g := newClassBench(t)
+	g.put("first", 1, 0)
+	g.put("sleeper", 1, 0)
+	g.expect(g.upgrade("has D", "D"), "")
+	g.expect(g.upgrade("has D and B", "B"), "")
+	g.expect(g.read("first")+g.read("sleeper"), "replied DBreplied DB")
 }

@@ -164,7 +164,7 @@ func (r *Registry) vetRosters(s *record.Service, all, added migrations.Plan) err
 			needed += stored
 		}
 	}
-	if needed = max(needed, partitions*all.StoredBytes()); needed-quota > max(quota/8, 1<<20) {
+	if needed = max(needed, partitions*all.StoredBytes()); needed-quota > quota/8 && r.env.Limits.Host.QuotaGrace.Exceeded(needed-quota) {
 		return request.Refuse(request.Response_FULL, "%s: each of the class's %d partitions records its migrations, so it would store %d, and may store %d",
 			grid.OverQuotaOf(s.Tenant, "bytes"), partitions, needed, quota)
 	}

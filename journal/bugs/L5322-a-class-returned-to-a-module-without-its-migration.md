@@ -1,0 +1,11 @@
+# L5322: a class of the last release returned to a module without its migration
+
+**Found by** a model that attacked the redesign of migrations, and had written none of the code.
+
+**How it showed.** After the rollout it went back, and forward to a module that had only inherited a migration. 36 of 40 instances skipped that.
+
+**The cause.** `recallModules` passed over rows that named no migration, so their modules counted as new.
+
+**The fix.** That of [L5320](L5320-going-back-after-a-rollout-dropped-a-migration.md).
+
+**The test.** `TestTheRowsProveAModulesPlanOrItsUpgradeIsRefused` in `registry`.
