@@ -641,6 +641,13 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S4115](S4115-a-waiting-migration-blocked-moves.md): a migration that waited for its tenant's quota blocked moves and drains.
 - [S4116](S4116-going-back-a-second-time-shut-instances-out.md): going back a second time shut idle instances out.
 - [S4117](S4117-an-instance-that-missed-two-migrations-never-woke.md): an instance that had missed two migrations never woke.
+- [L5320](L5320-going-back-after-a-rollout-dropped-a-migration.md): going back after a rollout dropped a migration.
+- [L5321](L5321-a-wholly-revived-class-skipped-its-migration.md): a wholly revived class of the last release skipped its migration.
+- [L5322](L5322-a-class-returned-to-a-module-without-its-migration.md): a class of the last release returned to a module without its migration.
+- [L5323](L5323-a-migration-that-destroys-skipped-the-next.md): a migration that called Destroy made sleepers skip the next.
+- [L5324](L5324-forward-after-an-undo-migrated-twice.md): going forward after an undo migrated instances twice.
+- [S5325](S5325-reviving-a-class-cut-a-group-off.md): reviving a class cut a healthy group off from the registry.
+- [H5326](H5326-a-classs-migrations-escaped-the-quota.md): a class's migrations escaped the quota of bytes.
 - [S4118](S4118-a-misspelt-migration-blocked-a-classs-upgrades.md): a misspelt migration was half applied, and blocked the right upgrade.
 - [P4313](P4313-migrated-instances-unreadable-at-a-full-quota.md): at a full quota of bytes, instances with a pending migration couldn't be read.
 - [P4314](P4314-a-revived-class-could-not-be-exported.md): a revived class couldn't be exported before its resume.
