@@ -14,7 +14,8 @@
 | no passers at all | 6.0 to 6.6 | 4.9 to 6.1 |
 | **the fix** | 5.5 to 6.8 | 4.7 to 6.4 |
 
-**The fix** (`transfer/sharing.go`). A copy whose passer is 20 ms away goes directly at any size, if its source has no other copy, and time to spare. A busy source is still spared.
+**The fix** (`transfer/sharing.go`). A copy most of whose passers are 20 ms away goes directly at any size, if its source has no other copy, and time to spare. A busy source is still spared.
+My first rule went by one passer. Then one far replica sent all of its peers to the source, and `TestACopyOutlivesAPasser` failed.
 
 **What it costs.** Such a source sends a copy of under 64 MiB to each replica, and not once.
 

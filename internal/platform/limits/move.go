@@ -71,7 +71,7 @@ type Transfer struct {
 	PeersTimeout Duration `default:"2s" draw:"1ms..2s"`
 	// LoneBytes is how much must be left of a copy for it not to be passed on, once its source has no other, and as much spare time as the destination.
 	LoneBytes DiskBytes `default:"64MiB" draw:"1B.."`
-	// FarPasser is the round trip to a passer from which such a copy is not passed on, however little is left.
+	// FarPasser is the round trip to most passers from which such a copy is not passed on, however little is left.
 	FarPasser Duration `default:"20ms" draw:"1ms.."`
 	// MaxPagers is for how many of its receivers' windows a sender keeps tables open between two pages.
 	MaxPagers Count `default:"16" draw:"1.."`

@@ -233,16 +233,25 @@ func (p *Puller) passerFailed(peer int) {
 	}
 }
 
+// passersAreFar reports whether most of this replica's peers are. Fewer are struck off as slow.
+func (p *Puller) passersAreFar() bool {
+	size, far := p.Sizes(p.Self.Group), 0
+	for i := range size {
+		if peer := (grid.NodeID{Group: p.Self.Group, Index: uint16(i)}); peer != p.Self && p.Limits.FarPasser.Reached(p.World.RoundTrip(peer)) {
+			far++
+		}
+	}
+	return far >= grid.Majority(size)
+}
+
 // countPassed is Puller.count's part for a page that a peer has passed on.
 func (p *Puller) countPassed(l *pull, w *window, got page) {
 	if w.waited, w.held = w.waited+p.lastCameAt-got.askedAt, w.held+got.held; w == &l.window {
 		l.earlySince = 0
 	}
 	// Passing on saves work, but moves what is left of it to the receivers, who have the most to do. So a large copy goes directly once it has its source to itself.
-	// So does any whose passer is far, since each stripe waits for two hops.
-	passer := grid.NodeID{Group: p.Self.Group, Index: uint16(w.passer)}
-	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone &&
-		(p.Limits.LoneBytes.Reached(l.left()) || passer != p.Self && p.Limits.FarPasser.Reached(p.World.RoundTrip(passer))) {
+	// So does any whose passers are far, since each stripe waits for two hops.
+	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone && (p.Limits.LoneBytes.Reached(l.left()) || p.passersAreFar()) {
 		p.Event("lone copy went directly")
 		l.alone = true
 	}
