@@ -78,6 +78,9 @@ func (d *deltas) tick() {
 		return
 	}
 	d.noteEnd()
+	if r.log.Last() < s.applied {
+		d.gauge.Pause()
+	}
 	backlog, lag := d.gauge.Follow(now, s.applied, r.node.GroupCommit())
 	ask := catchup.Ask{Now: s.now, Lag: lag, AtLeast: d.reaches() + 1, Stable: r.node.Stable(), WholeBytes: d.bytesWorth(backlog)}
 	switch {

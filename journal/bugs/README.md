@@ -25,6 +25,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4315](P4315-an-interrupted-delta-began-anew.md): an interrupted delta began anew.
 - [P4316](P4316-one-deploy-sent-all-modules.md): one deploy made a delta send all modules.
 - [P4317](P4317-a-cut-off-follower-forgot-its-history.md): a follower that was cut off forgot its history.
+- [P5203](P5203-deltas-followed-each-other-on-a-slow-link.md): deltas followed each other on a slow link.
 
 ## A result depended on the machine, the build or a trial run
 

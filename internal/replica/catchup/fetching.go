@@ -32,7 +32,7 @@ type Result struct {
 }
 
 // The group goes on during a round, and a follower that has little time to spare makes up for that only slowly. So a round that has
-// taken more than a part of the allowed lag is followed by another, which is far shorter.
+// taken more than a part of the allowed lag is followed by another, which is far shorter. If that is no shorter, it is the last.
 const (
 	roundPart = 4
 	maxRounds = 3
@@ -50,6 +50,7 @@ type fetching struct {
 
 	offer     Offer
 	offeredAt time.Duration
+	lastRound time.Duration // how long that took
 	plan      store.Plan
 	install   *store.Install
 	renewing  bool // that has landed, and the peer has been asked for a later checkpoint
@@ -206,7 +207,9 @@ func (f *fetching) land() {
 	f.checkAudit()
 	f.Installed(f.offer.Index)
 	f.result.Rounds, f.heardAt = f.result.Rounds+1, f.World.Elapsed()
-	if f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.heardAt-f.offeredAt < f.Limits.Lag.Get()/roundPart {
+	before := f.lastRound
+	f.lastRound = f.heardAt - f.offeredAt
+	if f.result.Rounds >= maxRounds || f.GroupStands.Load() || f.lastRound < f.Limits.Lag.Get()/roundPart || before != 0 && f.lastRound >= before {
 		f.finish(nil)
 		return
 	}

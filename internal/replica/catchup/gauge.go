@@ -75,6 +75,9 @@ func (g *Gauge) measure(now time.Duration, applied, commit uint64) {
 	}
 }
 
+// Pause comes before Follow while the follower's log has yet to reach its state. That time says nothing of a replay's speed.
+func (g *Gauge) Pause() { g.applied = 0 }
+
 // Failed reports whether the last catch-up has, and lately.
 func (g *Gauge) Failed(now time.Duration) bool { return g.failures > 0 && now < g.restUntil }
 
