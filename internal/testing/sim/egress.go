@@ -97,9 +97,15 @@ func (s *simulation) playBeside(deploy func(), work func(while func() bool), aud
 		s.prolongFaults()
 		s.conclude()
 		audit()
-		if s.backups != nil && s.backups.last != nil {
-			s.backups.checkRestore(resume)
+		if s.backups == nil {
+			return
 		}
+		if s.backups.last == nil { // the faults have let none finish
+			if err := s.backups.take(waitLimit); err != nil {
+				s.fail("no backup of a healed grid: %w", err)
+			}
+		}
+		s.backups.checkRestore(resume)
 	})
 }
 
