@@ -9,6 +9,6 @@ No release had this in so plain a form, but 409739d9 cut 14 of 40 bodies of 300 
 **The cause.** A large body follows its head after a pause. The answer came in that pause, and the connection was closed at once.
 
 **The fix.** After an answer below 300, the sender finishes writing, within the attempt's timeout. Only an error's answer ends the writing early.
-That left Node's server, which hangs up after its answer if the request says `Connection: close`. So none says that any more.
+That left Node's server, which hangs up after its answer if the request says `Connection: close`. So none says that any more, unless [its body comes with its head](P5383-requests-used-up-a-gateways-ports.md).
 
 **The test** is `TestAServerThatAcceptsARequestAtOnceGetsAllOfItsBody` in `web`.

@@ -30,6 +30,10 @@ const (
 	writeGrace = 50 * time.Millisecond
 	// See lateBody. The start outlasts a delayed acknowledgement, which takes 40 ms.
 	smallBodyBytes, headStart = 32 << 10, 50 * time.Millisecond
+	// onePieceBytes is the largest body that leaves in one write with its head. Both fit a new connection's first window.
+	onePieceBytes = 8 << 10
+	// stallTime is how long a server that has accepted a request may leave its body unread, before its answer is given all the same.
+	stallTime = 2 * time.Second
 )
 
 // A Client is safe for concurrent use.
@@ -78,7 +82,7 @@ func (c *Client) poolFor(a *egress.Attempt) *pool {
 		if p != nil {
 			p.close()
 		}
-		p = &pool{guard: guard{c.resolver, c.dialer, a.Allowed}, tls: c.TLS, idle: map[route][]*connection{}}
+		p = &pool{guard: guard{c.resolver, c.dialer, a.Allowed}, tls: c.TLS, idle: map[route][]*connection{}, stalled: make(chan struct{}, maxStalled)}
 		c.pools[a.Tenant] = p
 	}
 	return p
@@ -86,14 +90,17 @@ func (c *Client) poolFor(a *egress.Attempt) *pool {
 
 // Send implements egress.Client.
 func (c *Client) Send(a *egress.Attempt, done func(egress.Result)) {
-	go func() { done(c.exchange(a)) }()
+	var once sync.Once
+	give := func(r egress.Result) { once.Do(func() { done(r) }) }
+	go func() { give(c.attempt(a, give)) }()
 }
 
-func (c *Client) exchange(a *egress.Attempt) egress.Result {
+// attempt may give its result early too: see finishWriting.
+func (c *Client) attempt(a *egress.Attempt, early func(egress.Result)) egress.Result {
 	ctx, cancel := context.WithTimeout(c.ctx, a.Timeout)
 	defer cancel()
 	secrets := webrules.SecretsOf(a.Headers)
-	result, err := c.poolFor(a).send(ctx, a, secrets)
+	result, err := c.poolFor(a).send(ctx, a, secrets, early)
 	if err != nil {
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		_, notTLS := errors.AsType[tls.RecordHeaderError](err)
@@ -105,7 +112,7 @@ func (c *Client) exchange(a *egress.Attempt) egress.Result {
 }
 
 // send makes one attempt. One that is AtMostOnce gets a new connection, which can't have been closed for being idle.
-func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Secrets) (result egress.Result, err error) {
+func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Secrets, early func(egress.Result)) (result egress.Result, err error) {
 	to := route{a.Target.Scheme, a.Host, strings.Join(secrets, "\n")}
 	var c *connection
 	if !a.AtMostOnce {
@@ -123,22 +130,48 @@ func (p *pool) send(ctx context.Context, a *egress.Attempt, secrets webrules.Sec
 	if !wasIdle && to.scheme == "https" && len(a.Body) > smallBodyBytes {
 		request.Body = &lateBody{ReadCloser: request.Body}
 	}
-	go func() { written <- request.Write(c) }()
+	go func() { written <- c.write(request) }()
 	var reusable bool
+	result.Sent = true
 	result.Head, result.Body, reusable, err = c.readResponse(request, secrets)
 	if err == nil && result.Head.Code() < http.StatusMultipleChoices { // a server that accepts a request at once may still read its body
-		written <- <-written
+		written <- p.finishWriting(c, written, func() { early(result) })
 	}
-	if disarm() && reusable && !a.AtMostOnce && endsWell(written) {
+	switch inTime := disarm(); {
+	case inTime && err == nil && a.AtMostOnce && (request.Close || to.scheme == "https") && endsWell(written):
+		go c.closeLast()
+	case inTime && reusable && !a.AtMostOnce && endsWell(written):
 		p.put(to, c)
-	} else {
+	default:
 		go c.Close() // TLS's farewell may have to wait
 	}
 	if wasIdle && err != nil && result.Head == nil { // the others have been idle for longer, and each would cost an attempt
 		p.dropIdle(to)
 	}
-	result.Sent = true
 	return result, err
+}
+
+// finishWriting waits for the end of a request that its server has accepted. If that has stopped reading, the answer is given, and the
+// writing goes on with no flight to count it. So a tenant may have only a few such.
+func (p *pool) finishWriting(c *connection, written <-chan error, giveAnswer func()) error {
+	for {
+		before := c.socket.writes.Load()
+		select {
+		case err := <-written:
+			return err
+		case <-time.After(stallTime):
+		}
+		if c.socket.writes.Load() != before {
+			continue
+		}
+		select {
+		case p.stalled <- struct{}{}:
+			defer func() { <-p.stalled }()
+			giveAnswer()
+			return <-written
+		default:
+		}
+	}
 }
 
 // A lateBody gives its request's head a start, on a new connection of TLS. By Nagle's algorithm a server may hold an early refusal
@@ -165,9 +198,11 @@ func endsWell(written <-chan error) bool {
 	}
 }
 
-// newRequest never says "Connection: close", at which a server that answers first may hang up on the body.
+// newRequest says "Connection: close" only where closeLast has no other way, and only if the body comes with the head. At those words a
+// server that answers first may hang up on the rest.
 func newRequest(a *egress.Attempt) *http.Request {
 	r := &http.Request{Method: a.Method, URL: a.Target, Header: make(http.Header, len(a.Headers)), ContentLength: int64(len(a.Body))}
+	r.Close = a.AtMostOnce && a.Target.Scheme != "https" && len(a.Body) <= onePieceBytes
 	for _, h := range a.Headers {
 		r.Header.Add(h.Name, h.Value)
 	}

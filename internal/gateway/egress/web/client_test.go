@@ -38,6 +38,12 @@ func attempt(t *testing.T, target string, allowed ...string) *egress.Attempt {
 	return &egress.Attempt{Request: r, Target: checked.Target, Host: checked.Host, Allowed: allowed}
 }
 
+func (c *Client) exchange(a *egress.Attempt) egress.Result {
+	results := make(chan egress.Result)
+	c.Send(a, func(r egress.Result) { results <- r })
+	return <-results
+}
+
 // A paper network resolves names from a list, notes what is dialled, and sends no packet.
 type paper struct {
 	mu      sync.Mutex

@@ -3,6 +3,7 @@ package web
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -194,11 +195,69 @@ func TestAPackedResponseToARequestWithASecretIsWithheld(t *testing.T) {
 	}
 }
 
-func TestNoRequestAsksItsServerToHangUp(t *testing.T) {
+// L5300.
+func TestOnlyARequestThatComesInOnePieceAsksItsServerToHangUp(t *testing.T) {
 	client, base := serve(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Close) })
 	a := attempt(t, base)
-	a.AtMostOnce = true
+	a.AtMostOnce, a.Body = true, make([]byte, onePieceBytes+1)
 	if r := client.exchange(a); string(r.Body) != "false" {
 		t.Errorf("got %q, and the failure %q", r.Body, r.Failure)
+	}
+	for _, size := range []int{0, onePieceBytes} {
+		if a.Target.Scheme, a.Body = "https", make([]byte, size); newRequest(a).Close {
+			t.Errorf("under TLS it asks, with a body of %d bytes", size)
+		}
+	}
+}
+
+// A watcher dials connections that tell, when they are closed, whether the server had hung up.
+type watcher chan bool
+
+type watched struct {
+	socket
+	closed watcher
+}
+
+func (w watcher) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return &watched{socket{Conn: conn}, w}, err
+}
+
+func (w *watched) Close() error {
+	w.closed <- w.ended
+	return w.Conn.Close()
+}
+
+// P5383. The end that hangs up first can't use its port for a minute.
+func TestAfterARequestThatIsAtMostOnceTheServerHangsUpFirst(t *testing.T) {
+	answer := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	for server, size := range map[*httptest.Server]int{httptest.NewServer(answer): onePieceBytes, httptest.NewTLSServer(answer): grid.MaxBodyBytes} {
+		defer server.Close()
+		closed := make(watcher, 1)
+		client, a := New(nil, closed), attempt(t, server.URL)
+		client.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+		a.AtMostOnce, a.Body = true, make([]byte, size)
+		if r := client.exchange(a); r.Failure != "" || !<-closed {
+			t.Errorf("%s has not hung up first. The failure is %q", server.URL, r.Failure)
+		}
+	}
+}
+
+// P5384. The body is larger than any socket's buffers.
+func TestAnEarlyAnswerIsGivenThoughItsServerDoesNotReadYet(t *testing.T) {
+	const size = 64 << 20
+	given, received := make(chan bool), make(chan int64, 1)
+	client, base := serveRaw(t, false, func(conn net.Conn, in *bufio.Reader) {
+		io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 2\r\n\r\nok")
+		<-given
+		n, _ := io.CopyN(io.Discard, in, size)
+		received <- n
+	})
+	a := attempt(t, base)
+	a.Body = make([]byte, size)
+	r := client.exchange(a)
+	close(given)
+	if n := <-received; string(r.Body) != "ok" || !r.Sent || n != size {
+		t.Errorf("after the result %q, with the failure %q, the server could read %d bytes", r.Body, r.Failure, n)
 	}
 }

@@ -2,13 +2,16 @@ package web
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/protocol/outside"
@@ -17,6 +20,9 @@ import (
 const (
 	idleTimeout = 30 * time.Second
 	maxIdle     = 256 // connections of one tenant
+	maxStalled  = 64  // see finishWriting
+	// closePatience is how long a server is given to hang up first.
+	closePatience = time.Second
 )
 
 // A route says which requests may share a connection. What a server sends late, such as a body after HEAD, is taken for the next
@@ -35,7 +41,13 @@ type connection struct {
 // A socket notes the end of its stream, which package tls doesn't tell from a proper close.
 type socket struct {
 	net.Conn
-	ended bool
+	ended  bool
+	writes atomic.Int64
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	defer s.writes.Add(1)
+	return s.Conn.Write(p)
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -51,10 +63,36 @@ func (c *connection) listen() error {
 	return err
 }
 
+// write sends in one piece a request that asks its server to hang up.
+func (c *connection) write(r *http.Request) error {
+	if !r.Close {
+		return r.Write(c)
+	}
+	var whole bytes.Buffer
+	if err := r.Write(&whole); err != nil {
+		return err
+	}
+	_, err := whole.WriteTo(c)
+	return err
+}
+
+// closeLast lets the server hang up first, since the end that does can't use its port again for a minute. Under TLS the farewell asks
+// for that, and the server reads it only after the whole body.
+func (c *connection) closeLast() {
+	defer c.socket.Close()
+	if secured, ok := c.Conn.(*tls.Conn); ok && secured.CloseWrite() != nil {
+		return
+	}
+	c.socket.SetReadDeadline(time.Now().Add(closePatience))
+	io.CopyN(io.Discard, c.socket, outside.MaxHeadBytes)
+}
+
 // A pool has one tenant's connections. Each was checked by the guard when it was made.
 type pool struct {
 	guard guard
 	tls   *tls.Config // or nil
+
+	stalled chan struct{} // has an item for each request that is still written after its answer was given
 
 	mu     sync.Mutex
 	idle   map[route][]*connection // the latest last
