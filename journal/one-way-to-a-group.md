@@ -13,7 +13,7 @@ A report waits for its lookup, and is not dropped. Reports are 700 ms apart, and
 
 ## When a gateway lets go
 
-A gateway that lacks a tenant's rules [declines its requests](bugs/P4302-a-gateway-without-rules-rejected-requests.md), and one that stops [finishes or reports them](bugs/P4301-a-restart-lost-open-requests.md).
+Every gateway [fetches the rules of a tenant that makes requests](bugs/P4302-a-gateway-without-rules-rejected-requests.md), and one that stops [finishes or reports them](bugs/P4301-a-restart-lost-open-requests.md).
 For [listeners](bugs/S4110-listeners-stayed-on-a-cut-off-gateway.md) there were three options:
 
 | close a topic's streams when | |

@@ -4,6 +4,10 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/outside"
+	"meridian/internal/protocol/wire"
 )
 
 // Which gateway sends a request to the outside is the leader's choice, and is in no log. So a group that makes no request keeps no
@@ -29,6 +33,33 @@ func (r *Replica) sendToAnyGateway(frame []byte) {
 	}
 	if len(live) > 0 {
 		r.sendToGateway(live[r.world.Random()%uint64(len(live))], frame)
+	}
+	if len(all) > 1 {
+		r.announceTenants(frame[1:])
+	}
+}
+
+// announced has the tenants that all gateways have lately been told to expect.
+type announced struct {
+	tenants map[string]bool
+	since   time.Duration
+}
+
+// announceTenants has every gateway fetch the rules of the tenants of some offers. Their next requests may be drawn for any, and the
+// registry may be down by then.
+func (r *Replica) announceTenants(offers []byte) {
+	if now := r.world.Elapsed(); r.announced.tenants == nil || r.cfg.Limits.Sender.RulesAge.Reached(now-r.announced.since) {
+		r.announced = announced{map[string]bool{}, now}
+	}
+	var offer outside.Instruction
+	for rest := wire.Read(offers); rest.More(); {
+		if offer.Read(&rest); rest.Err() != nil {
+			return
+		} else if !r.announced.tenants[offer.Tenant] {
+			r.announced.tenants[offer.Tenant] = true
+			expect := outside.Instruction{Verb: outside.Expect, Tenant: offer.Tenant}
+			r.sendToGateway(grid.EveryGateway, expect.Append([]byte{byte(grid.FrameInstructions)}))
+		}
 	}
 }
 

@@ -68,6 +68,7 @@ type Replica struct {
 	carried     carried
 	leader      *leader            // while this replica leads
 	gateways    map[uint16]gateway // by index
+	announced   announced
 	state       state
 	switchover  switchover
 	known       grid.Leadership

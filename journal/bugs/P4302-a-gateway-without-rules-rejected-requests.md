@@ -6,6 +6,6 @@
 
 **The cause.** A gateway fetches a tenant's rules at its first request. Without them it held the request until that timed out.
 
-**The fix.** Once the registry has been silent for a second, it declines the request. The group offers it again, to any gateway. If none has the rules, it now waits for the registry, however short its timeout.
+**The fix.** A leader that offers a request tells all gateways to expect its tenant, at most once a second, and each fetches the rules. A first fix gave such requests back, and caused [P5382](P5382-a-request-outlived-its-timeout.md), which has the options and the cost.
 
-**The test** is `TestRulesAreNewEnoughAndOutlastTheRegistry` in `egress`.
+**The tests** are `TestEveryGatewayIsToldToExpectATenantThatMakesRequests` in `replica`, and `TestRulesAreFetchedForATenantThatHasUsedAnotherGateway` in `egress`.

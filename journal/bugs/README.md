@@ -759,6 +759,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S4110](S4110-listeners-stayed-on-a-cut-off-gateway.md): listeners stayed on a gateway that was cut off, and heard nothing.
 - [P5021](P5021-a-paused-gateway-ended-subscriptions.md): one paused gateway ended subscriptions, though another was well.
 - [P4302](P4302-a-gateway-without-rules-rejected-requests.md): while the registry was down, a gateway that had not yet sent for a tenant rejected its requests.
+- [P5382](P5382-a-request-outlived-its-timeout.md): without the registry a request outlived its timeout, and was sent long after.
+- [P5384](P5384-an-early-answer-was-held.md): a whole early answer was held until its request's timeout.
 - [S4122](S4122-a-long-poll-blocked-the-next-rollout.md): one long poll blocked the next rollout, and so the way back.
 - [S4124](S4124-text-that-is-not-utf-8-hung-a-command.md): text that is not UTF-8 hung a command for a minute.
 - [S5290](S5290-a-lost-question-leaves-a-halt-forgotten.md): a replica stays on the old build, since its peers have forgotten their halt.
@@ -854,6 +856,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 
 ## Slips and omissions with no common cause
 
+- [P5383](P5383-requests-used-up-a-gateways-ports.md): requests with `AtMostOnce` used up a gateway's ports.
 - [P2850](P2850-a-small-group-was-promised-work.md): `add-group` promised work to a group that was too small to get any.
 - [P3120](P3120-a-query-was-told-busy.md): a query whose instance had to migrate first was told `busy`, which clients do not send again.
 - [P3150](P3150-a-drain-chose-the-smallest-group.md): a drain of the largest group put services on a group of one, beside groups of three.

@@ -82,7 +82,7 @@ type Sender struct {
 	counts            counts
 }
 
-// New starts a Sender. It does nothing until a group offers it a request.
+// New starts a Sender. It does nothing until a group offers it a request, or tells it to expect some.
 func New(cfg Config, w world.World) *Sender {
 	cfg.Limits = cfg.Limits.OrDefault()
 	s := &Sender{cfg: cfg, limits: &cfg.Limits.Sender, world: w, lane: w.NewLane("egress", world.Brief), jobs: map[outside.Key]*job{}, tenants: map[string]*tenant{}}
@@ -126,6 +126,8 @@ func (s *Sender) obey(from grid.GroupID, instructions []byte) {
 			return
 		}
 		switch j := s.jobs[i.Key]; {
+		case i.Verb == outside.Expect:
+			s.tenant(i.Tenant)
 		case i.Verb == outside.Offer && j == nil:
 			s.take(from, &i)
 		case j == nil:

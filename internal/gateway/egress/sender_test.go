@@ -238,13 +238,24 @@ func TestRulesAreNewEnoughAndOutlastTheRegistry(t *testing.T) {
 	known, unknown := r.offer("acme", "fine:80", 1), r.offer("zeta", "fine:80", 1)
 	r.pass(time.Minute)
 	r.expect(t, known, outside.Answered, "")
-	r.expect(t, unknown, outside.Declined, "") // P4302: another gateway may have its rules
+	r.expect(t, unknown, outside.Unsent, "for the registry's rules")
 
 	r.silent, r.hosts, r.version = false, nil, 3
 	r.pass(2 * time.Second)
 	denied := r.offer("acme", "fine:80", 1)
 	r.pass(10 * time.Millisecond)
 	r.expect(t, denied, outside.Unsent, "not allowed")
+}
+
+// P4302.
+func TestRulesAreFetchedForATenantThatHasUsedAnotherGateway(t *testing.T) {
+	r := newRig("fine:80")
+	r.instruct(0, (&outside.Instruction{Verb: outside.Expect, Tenant: "acme"}).Append(nil))
+	r.pass(time.Hour)
+	r.silent = true
+	first := r.offer("acme", "fine:80", 1)
+	r.pass(time.Minute)
+	r.expect(t, first, outside.Answered, "")
 }
 
 func TestAMalformedRequestIsRefusedWithItsReason(t *testing.T) {

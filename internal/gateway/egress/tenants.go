@@ -47,7 +47,7 @@ func (h *host) chargedBytes() int {
 	return h.bytes
 }
 
-// tenant returns one that has just been offered a request.
+// tenant returns one that has just made a request. The ticks then keep its rules fresh.
 func (s *Sender) tenant(name string) *tenant {
 	t := s.tenants[name]
 	if t == nil {
@@ -129,13 +129,8 @@ func (s *Sender) takeRules(t *tenant, report *control.Report, askedAt time.Durat
 		t.rules = newRules(policy, s.cfg.Sealer)
 	}
 	jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.state != vetting })
-	if t.checkedAt < askedAt { // the next tick asks again
+	if t.rules == nil || t.checkedAt < askedAt { // the next tick asks again
 		t.unvetted = append(jobs, t.unvetted...)
-		return
-	} else if t.rules == nil { // another gateway may have them, and otherwise the requests wait in their groups
-		for _, j := range jobs {
-			s.decline(j)
-		}
 		return
 	}
 	for _, j := range jobs {

@@ -30,6 +30,7 @@ const (
 	Grant                  // this claim may send it, and no other
 	Revoke                 // forget it: it has ended, or another claim has it
 	Ack                    // stop sending the last report: the grid has it
+	Expect                 // fetch this Tenant's rules: another gateway has been offered its request. It has a frame to itself
 )
 
 // An Instruction is what a group tells a gateway, in a grid.FrameInstructions.
@@ -46,7 +47,9 @@ type Instruction struct {
 
 // Append encodes i.
 func (i *Instruction) Append(b []byte) []byte {
-	if b = i.Subject.append(wire.Uint(b, i.Verb)); i.Verb != Offer {
+	if b = i.Subject.append(wire.Uint(b, i.Verb)); i.Verb == Expect {
+		return wire.Bytes(b, i.Tenant)
+	} else if i.Verb != Offer {
 		return b
 	}
 	return wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(wire.Uint(b, i.Service), i.Address), i.Tenant), i.Head), i.Body)
@@ -55,7 +58,10 @@ func (i *Instruction) Append(b []byte) []byte {
 // Read takes the next Instruction from r.
 func (i *Instruction) Read(r *wire.Reader) {
 	*i = Instruction{Verb: Verb(r.Uint())}
-	if i.Subject.read(r); i.Verb != Offer {
+	if i.Subject.read(r); i.Verb == Expect {
+		i.Tenant = string(r.Bytes())
+	}
+	if i.Verb != Offer {
 		return
 	}
 	i.Service, i.Address, i.Tenant, i.Head, i.Body = grid.ServiceID(r.Uint()), string(r.Bytes()), string(r.Bytes()), r.Bytes(), r.Bytes()
