@@ -258,6 +258,7 @@ Each has a page in [bugs/](bugs/README.md), whose index groups them by root caus
 - [where the time goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the hardware's limit.
 - [eight groups](eight-groups.md): an order, faults, far zones and real power cuts, on separate machines.
 - [the main job's targets](the-main-jobs-targets.md): each target for moves, its latest figure, and where the time of each miss goes.
+- [what format 28 costs](what-format-28-costs.md): the fixes timed against 409739d9, and what testing them showed.
 - [the last check of format 27](the-last-check-of-format-27.md): clients' records of the new features under faults, judged against each promise, and what no record covers.
 - [the last check of format 26](the-last-check-of-format-26.md): seeds, mutants and a soak, and what failed.
 - [the last check](the-last-check.md): seeds, mutants, a soak and the check from outside before the release, and what failed.
