@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// drainTimeout is how long a gateway that stops waits for its requests to the outside. It leaves room in stopTimeout.
-	drainTimeout = 15 * time.Second
+	// drainTimeout is how long a gateway that stops waits for its requests to the outside. It leaves room in stopTimeout for the
+	// shutdownTimeout that follows.
+	drainTimeout = 13 * time.Second
 	// reportTimeout is how long it then waits for the groups to take its word on those that it has given up.
 	reportTimeout = 250 * time.Millisecond
 	drainPoll     = 5 * time.Millisecond

@@ -118,8 +118,10 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		n.forward = func(ctx context.Context) { _ = g.Forward(ctx, listener.Addr()) } // it can only fail to close a socket
 		return nil
 	}
-	defer finishRequests(sender, config.Router, time.Now().Add(drainTimeout))
+	// The port closes last, since no successor can open it until this process has ended.
+	drainedBy := time.Now().Add(drainTimeout)
 	g.GiveNotice()
+	finishRequests(sender, config.Router, drainedBy)
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancelGrace()
 	return errors.Join(g.Shutdown(grace), <-served)

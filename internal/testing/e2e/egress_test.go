@@ -264,6 +264,36 @@ func TestARestartOfAGatewayWaitsForItsRequests(t *testing.T) {
 	}
 }
 
+// S5381. The gateway waits for as long as the site holds its requests, so it must be the old process that answers.
+func TestAGatewayServesWhileItWaitsForItsRequests(t *testing.T) {
+	slow.Only(t)
+	t.Parallel()
+	site, u := newWebsite(t, httptest.NewServer), newFetchersUser(t, "--groups 1 --replicas 1")
+	u.run("deploy ./fetcher --address own")
+	u.run("egress allow %s", site.host)
+	u.startHeld(site, "own", "slow")
+	var restarting sync.WaitGroup
+	defer restarting.Wait()
+	defer site.release()
+	restarting.Go(func() {
+		if _, said, err := u.try(nil, "restart gateway/0"); err != nil {
+			t.Error(err, said)
+		}
+	})
+	// Only a gateway that is stopping declines a request that its rules allow. /readyz would show it too, but polling that earns a notice.
+	sent := 0
+	u.waitUntil("the gateway is stopping", func() bool {
+		sent++
+		u.fetch("own", "start", "later%d %s", sent, site.URL)
+		_, metrics := u.post("/metrics", "")
+		return !strings.Contains(metrics, `{end="declined"} 0`+"\n")
+	})
+	u.fetch("own", "list", "")
+	site.release()
+	restarting.Wait()
+	u.expectOutcomes(site, "own", "slow", "replied 200")
+}
+
 func TestARestoredGridSendsNothingUntilItsOperatorSaysSo(t *testing.T) {
 	slow.Only(t)
 	t.Parallel()
