@@ -23,7 +23,7 @@ type endlessTopics struct{}
 
 func (endlessTopics) PartitionOf(address string) string { return address }
 
-func (endlessTopics) HearsPeers(_ time.Duration, done func(bool)) { done(true) }
+func (endlessTopics) CutOff(_ time.Duration, done func(bool)) { done(false) }
 
 func (endlessTopics) Ask(grid.GroupID, *control.Question, time.Duration, func(*control.Report, error)) {
 }

@@ -707,6 +707,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4303](P4303-a-backlog-lost-every-request.md): under a steady backlog, every request to a healthy server was sent and then `Lost`.
 - [S5023](S5023-a-large-event-never-came-on-a-slow-link.md): Go listeners on a slow link never got a large event.
 - [P4301](P4301-a-restart-lost-open-requests.md): a planned restart of the gateways lost or repeated requests that took over 2 s.
+- [S5381](S5381-a-slow-request-kept-a-gateway-shut.md): one slow request to the outside kept a restarting gateway shut for 15 s.
 - [S5000](S5000-a-deploy-is-logged-again-and-again.md): one deploy stops the registry, if its links are slow.
 - [S5001](S5001-a-module-never-reaches-a-far-group.md): a module doesn't reach a far group, and blocks the registry's stream to it.
 - [S5002](S5002-a-large-call-is-logged-again-and-again.md): one client's large calls stop a group, if its links are slow.
@@ -757,6 +758,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1849](S1849-a-committed-move-to-a-dead-group-blocks-a-rollout.md): a committed move to a dead group blocks `rollout --majority` (open).
 - [S4108](S4108-a-cut-link-stopped-queries-after-a-backup.md): after a backup, a cut between a gateway and a leader stopped the group's queries and events.
 - [S4110](S4110-listeners-stayed-on-a-cut-off-gateway.md): listeners stayed on a gateway that was cut off, and heard nothing.
+- [S5380](S5380-a-dead-gateway-made-an-outage-end-listeners.md): while any gateway was dead, a group's outage ended its listeners.
 - [P5021](P5021-a-paused-gateway-ended-subscriptions.md): one paused gateway ended subscriptions, though another was well.
 - [P4302](P4302-a-gateway-without-rules-rejected-requests.md): while the registry was down, a gateway that had not yet sent for a tenant rejected its requests.
 - [P5382](P5382-a-request-outlived-its-timeout.md): without the registry a request outlived its timeout, and was sent long after.

@@ -25,7 +25,7 @@ type Router interface {
 	Query([]router.Query, func(router.Outcome))
 	Ask(grid.GroupID, *control.Question, time.Duration, func(*control.Report, error))
 	PartitionOf(address string) string
-	HearsPeers(time.Duration, func(bool))
+	CutOff(time.Duration, func(bool))
 }
 
 // A Hub has all of a gateway's listeners. Its methods, and theirs, may be called from any goroutine.

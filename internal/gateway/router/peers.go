@@ -22,19 +22,29 @@ func (r *Router) Peers() (peers []grid.NodeID) {
 	return peers
 }
 
-// HearsPeers tells done whether all other gateways answer in time. If they do, each serves as a relay, so none of them reaches
-// a group that this one can't.
-func (r *Router) HearsPeers(timeout time.Duration, done func(bool)) {
+// CutOff tells done whether this gateway seems to be cut off from the grid: there are other gateways, and neither most of them nor
+// the registry's leader answer in time. A silent gateway alone shows nothing, since it may be dead.
+func (r *Router) CutOff(timeout time.Duration, done func(bool)) {
 	r.do(func() {
 		peers := r.Peers()
-		left, all := len(peers), true
-		if left == 0 {
-			done(true)
+		if len(peers) == 0 {
+			done(false)
+			return
 		}
+		witnesses := []*exchange{{leaderOf: r.links.group(grid.Registry)}}
 		for _, peer := range peers {
-			r.asker.ask(&exchange{node: peer}, new(control.Question), timeout, func(_ *control.Report, err error) {
-				if left, all = left-1, all && err == nil; left == 0 {
-					done(all)
+			witnesses = append(witnesses, &exchange{node: peer})
+		}
+		left, heardPeers, heardRegistry := len(witnesses), 0, false
+		for _, e := range witnesses {
+			r.asker.ask(e, &control.Question{Kind: &control.Question_Retired{Retired: true}}, timeout, func(_ *control.Report, err error) {
+				if e.leaderOf != nil {
+					heardRegistry = err == nil
+				} else if err == nil {
+					heardPeers++
+				}
+				if left--; left == 0 {
+					done(!heardRegistry && 2*heardPeers <= len(peers))
 				}
 			})
 		}

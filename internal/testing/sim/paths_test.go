@@ -10,6 +10,7 @@ import (
 	"meridian/internal/protocol/events"
 	"meridian/internal/protocol/grid"
 	code "meridian/internal/protocol/outcome"
+	"meridian/internal/testing/knownbug"
 	"meridian/internal/testing/sim/testservice"
 )
 
@@ -59,39 +60,80 @@ func TestRequestsGoRoundACutToALeaderThatIsSentNoCalls(t *testing.T) {
 	}
 }
 
-// S4110.
+// An outage cuts some nodes off from the rest, while gateway 0 has a listener to a service of group 0.
+type outage struct {
+	gateways int
+	far      []uint16       // the gateways that are beyond the cut
+	down     []grid.GroupID // and the groups
+}
+
+// S4110 and S5380.
 func TestOnlyAGatewayThatIsCutOffLetsItsListenersGo(t *testing.T) {
-	for name, cutOff := range map[string]bool{"the gateway is cut off": true, "the group is down for all": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newSimulation(1, nil)
-			s.setup = calm(2, 3)
-			s.setup.gateways, s.setup.wide = 2, new(widening) // in which gateways answer each other
-			s.gatherAudience()
-			result := s.play(func() {
-				s.boot()
-				s.deployCriers()
-				g, joined := s.gateways[0], false
-				var failure *router.Outcome
-				var member *fanout.Listener
-				member = g.hub.Join(fanout.Subscription{Address: s.audience.addresses[0], Request: events.Request{Topic: "news", AtEnd: true}}, func(d fanout.Delivery) {
-					if joined, failure = true, d.Failure; failure == nil {
-						member.Next()
-					}
-				})
-				s.await(waitLimit, func() string { return unless(joined, "the listener has not joined") })
-				lost := func(node grid.NodeID) bool { return cutOff && node == g.id || !cutOff && node.Group == 0 }
-				mend := s.sever(func(from, to grid.NodeID) bool { return slices.ContainsFunc([]grid.NodeID{from, to}, lost) })
-				if s.pass(10 * time.Second); cutOff {
-					s.expect(failure != nil && failure.Code == code.Unavailable, "the listener has been told %v", failure)
-				} else {
-					s.pass(time.Minute)
-					s.expect(failure == nil, "the listener has been told %v", failure)
-				}
-				mend()
-			})
-			if result.Err != nil {
-				t.Error(result.Err)
+	group, both, all := []grid.GroupID{0}, []grid.GroupID{0, grid.Registry}, []grid.GroupID{0, 1, grid.Registry}
+	for name, c := range map[string]struct {
+		outage
+		cutOff bool
+	}{
+		"the gateway is cut off":                       {outage{2, []uint16{1}, all}, true},
+		"it is cut off with one of two others":         {outage{3, []uint16{2}, all}, true},
+		"the group is down for all":                    {outage{2, nil, group}, false},
+		"so is the registry":                           {outage{2, nil, both}, false},
+		"all is down but the only gateway":             {outage{1, nil, all}, false},
+		"the group and the other gateway are down":     {outage{2, []uint16{1}, group}, false},
+		"the group and one of three gateways are down": {outage{3, []uint16{2}, group}, false},
+		"all groups and one of four gateways are down": {outage{4, []uint16{3}, all}, false},
+	} {
+		t.Run(name, func(t *testing.T) { c.expect(t, c.cutOff) })
+	}
+}
+
+// A gateway can't tell this from a group that is down together with the other gateway.
+func TestAGatewayThatHearsOnlyTheRegistryLetsItsListenersGo(t *testing.T) {
+	if knownbug.Open(t, "S4110", `the listener has been told <nil>`) {
+		return
+	}
+	outage{2, []uint16{1}, []grid.GroupID{0, 1}}.expect(t, true)
+}
+
+// Nor this from being cut off.
+func TestTheLastGatewayKeepsItsListenersWhileAllElseIsDown(t *testing.T) {
+	if knownbug.Open(t, "S5380", `the listener has been told .*unavailable`) {
+		return
+	}
+	outage{2, []uint16{1}, []grid.GroupID{0, 1, grid.Registry}}.expect(t, false)
+}
+
+// expect plays the outage. The listener must be let go within 10 s, or else be kept for over a minute.
+func (o outage) expect(t *testing.T, letGo bool) {
+	s := newSimulation(1, nil)
+	s.setup = calm(2, 3)
+	s.setup.gateways, s.setup.wide = o.gateways, new(widening) // in which gateways answer each other
+	s.gatherAudience()
+	result := s.play(func() {
+		s.boot()
+		s.deployCriers()
+		g, joined := s.gateways[0], false
+		var failure *router.Outcome
+		var member *fanout.Listener
+		member = g.hub.Join(fanout.Subscription{Address: s.audience.addresses[0], Request: events.Request{Topic: "news", AtEnd: true}}, func(d fanout.Delivery) {
+			if joined, failure = true, d.Failure; failure == nil {
+				member.Next()
 			}
 		})
+		s.await(waitLimit, func() string { return unless(joined, "the listener has not joined") })
+		beyond := func(node grid.NodeID) bool {
+			return slices.Contains(o.down, node.Group) || node.Group == grid.Gateways && slices.Contains(o.far, node.Index)
+		}
+		mend := s.sever(func(from, to grid.NodeID) bool { return beyond(from) != beyond(to) })
+		if s.pass(10 * time.Second); letGo {
+			s.expect(failure != nil && failure.Code == code.Unavailable, "the listener has been told %v", failure)
+		} else {
+			s.pass(time.Minute)
+			s.expect(failure == nil, "the listener has been told %v", failure)
+		}
+		mend()
+	})
+	if result.Err != nil {
+		t.Error(result.Err)
 	}
 }
