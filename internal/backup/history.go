@@ -12,6 +12,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/backup/place"
+	"meridian/internal/protocol/versions"
 )
 
 // A restore begins a new history, which shares the old one only up to its backup. The place may hold later backups of the old one,
@@ -50,6 +51,9 @@ func (m *Manifest) isRivalOf(other *Manifest) bool {
 	return m.LineageIn(past) == LeftBehind
 }
 
+// firstWithOrigins is the first of the formats whose manifests name their origins.
+var firstWithOrigins = versions.Set{28}
+
 // FindToRestore is Find, but it doesn't take the newest backup for "" if that has a rival.
 func FindToRestore(ctx context.Context, p place.Place, id string) (*Manifest, error) {
 	newest, err := Find(ctx, p, id)
@@ -66,8 +70,12 @@ func FindToRestore(ctx context.Context, p place.Place, id string) (*Manifest, er
 		case err != nil:
 			return nil, err
 		case m.isRivalOf(newest):
-			return nil, fmt.Errorf("%v holds the backups of two histories, as when a restored grid has run beside the first. "+
-				"The newest of one is %s, and of the other %s. Name the one that you mean with --id", p, newest.ID, m.ID)
+			why := "as when a restored grid has run beside the first"
+			if slices.Compare(versions.Parse(newest.Formats), firstWithOrigins) < 0 {
+				why = "and the newest is of 409739d9 or earlier, so it doesn't say whether its grid has replaced the other or run beside it"
+			}
+			return nil, fmt.Errorf("%v holds the backups of two histories, %s. "+
+				"The newest of one is %s, and of the other %s. The first is the place's latest. Name the one that you mean with --id", p, why, newest.ID, m.ID)
 		}
 	}
 	return newest, nil

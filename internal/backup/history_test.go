@@ -161,3 +161,16 @@ func TestARestoredGridLeavesTheGridBeforeItsNewestBackup(t *testing.T) {
 		t.Errorf("%s are left, and a restore takes %s", left, m.ID)
 	}
 }
+
+// P5342. Such a backup is the same whether its grid has replaced the first or is a drill.
+func TestARestoreSaysWhyItAsksAboutARestoredGridOfAnEarlierRelease(t *testing.T) {
+	p := new(place.Memory)
+	newNamedGrid("first").backUp(t, p, 9)
+	latest, _ := newNamedGrid("restored, with no origins").backUp(t, p, 9)
+	_, err := FindToRestore(t.Context(), p, "")
+	for _, want := range []string{latest.ID, "--id", "409739d9"} {
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("the error lacks %q: %v", want, err)
+		}
+	}
+}
