@@ -88,6 +88,11 @@ func contentsText(end *apiv1.ExportEnd) string {
 }
 
 func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, write func(*apiv1.ExportResponse) error, received func(bytes int)) (end *apiv1.ExportEnd, err error) {
+	if request.WholeClass && r.check != nil { // an older gateway would ignore that field
+		if err := r.check(ctx); err != nil {
+			return nil, r.explainExport(err)
+		}
+	}
 	stream, err := r.api.Export(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, r.explainExport(err)
@@ -106,6 +111,7 @@ func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, write
 	if end == nil {
 		return nil, advise(errors.New("the export was cut short"), "Run it again.")
 	}
+	r.exportedAsOf = stream.ResponseHeader().Get(apiv1.AsOfHeader)
 	return end, nil
 }
 

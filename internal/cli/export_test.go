@@ -132,3 +132,26 @@ func TestOfExportsThatFinishTogetherOneSucceeds(t *testing.T) {
 		}
 	}
 }
+
+// P5340.
+func TestAClassIsNotAskedOfAnOlderGrid(t *testing.T) {
+	_, handler := apiv1connect.NewGridHandler(olderGrid{})
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	r := &remote{api: apiv1connect.NewGridClient(server.Client(), server.URL), errOut: io.Discard}
+	r.cmd, r.check = exportCommand(), r.checkBuild
+	err := exportClass(t.Context(), r, &apiv1.ExportRequest{Address: "account"}, nil, filepath.Join(t.TempDir(), "a"))
+	if !strings.Contains(fmt.Sprint(err), "the grid's own program") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+type olderGrid struct {
+	apiv1connect.UnimplementedGridHandler
+}
+
+func (olderGrid) Where(context.Context, *connect.Request[apiv1.WhereRequest]) (*connect.Response[apiv1.WhereResponse], error) {
+	err := connect.NewError(connect.CodeInvalidArgument, nil)
+	err.Meta().Set(apiv1.FormatsHeader, "27.8.20.7.6.4")
+	return nil, err
+}

@@ -41,6 +41,8 @@ type remote struct {
 	dir      string      // of a local grid, or empty
 	reached  atomic.Bool // a gateway has answered, so one that now doesn't is worth waiting for
 
+	exportedAsOf string // the registry's sequence at which this command's export began
+
 	json        bool
 	out, errOut io.Writer
 	screen      *screen    // the progress on errOut, if any

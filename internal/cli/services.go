@@ -245,6 +245,13 @@ func exportAndDelete(ctx context.Context, r *remote, request *apiv1.ExportReques
 	}
 	checked.Close()
 	exported := &apiv1.Exported{Address: request.Address, Digest: end.Digest, DataOnly: request.DataOnly, Module: saved[0].Head.Module.GetHash()}
+	// The deletion counts as given when its own export began. So the registry refuses it after any later export, which may have replaced the file.
+	r.asOf = func(context.Context) (string, error) {
+		if r.exportedAsOf == "" {
+			return "", fmt.Errorf("nothing was deleted, since the export came without its header %s, which a proxy must pass on", apiv1.AsOfHeader)
+		}
+		return r.exportedAsOf, nil
+	}
 	err = deleteService(ctx, r, &apiv1.DeleteRequest{Exported: exported}, false)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition && !strings.Contains(reason(err), "is being deleted") {
 		return advise(errors.New(printable(reason(err))), "The service goes on. Stop its callers, and run this again.")

@@ -8,7 +8,7 @@
 
 **The fix** ([`admin/export_class.go`](../../internal/gateway/admin/export_class.go)). One request exports the class, from one image in each group. The gateway reads a mark of each group's partitions, pins the images, and reads the marks again.
 If none has changed, all partitions had those states at one moment. So that a busy class passes, the first question also has its partitions stand still, for 2 s at most, and the gateway lets them go once it has the marks.
-Safety rests only on the marks: a standstill that lapses, a move or a new leader costs another try, with twice the time.
+Safety rests only on the marks: a standstill that lapses, a move or a new leader costs another try, with twice the time. [P5343](P5343-an-export-stalled-healthy-groups.md) has since changed those times.
 
 | option | why not |
 |---|---|

@@ -655,6 +655,10 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4327](P4327-sdktest-treated-a-class-differently.md): `sdktest` and a grid differed on abandoning a class's replies, and on going back.
 - [L4011](L4011-a-drill-pruned-the-real-backups.md): a drill pruned the real grid's backups, and `restore` took the drill's.
 - [L4015](L4015-a-classs-export-was-of-no-moment.md): the export of a class held a state that the class never had.
+- [L5341](L5341-an-export-came-before-the-deletions-sequence.md): an export still came between another and its deletion.
+- [P5340](P5340-a-classs-export-before-the-rollout.md): before the rollout, a class's export gave advice that led nowhere.
+- [P5342](P5342-a-once-restored-grids-backups.md): `restore` took a once-restored grid's backups for a drill's.
+- [P5343](P5343-an-export-stalled-healthy-groups.md): a class's export stalled healthy groups for a slow one, and failed.
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
 - [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
 

@@ -319,30 +319,35 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 
 // submit puts a command in the registry's log, and reads the response's body into body.
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
+	_, err := s.submitForIndex(ctx, c, body, timeout)
+	return err
+}
+
+// submitForIndex also returns the response, which has the index at which the registry gave it.
+func (s *Server) submitForIndex(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) (*request.Response, error) {
 	caller := Caller(ctx)
 	c.Subject, c.Token, c.Operator = caller.Subject, caller.ID, caller.Role.Allows(token.Operate)
 	c.Tenant = caller.Tenant
 	c.Key, _ = ctx.Value(requestKey{}).(string)
 	if len(c.Key) > maxKeyBytes || !utf8.ValidString(c.Key) {
-		return invalid("a key is text of at most %d bytes", maxKeyBytes)
+		return nil, invalid("a key is text of at most %d bytes", maxKeyBytes)
 	}
 	if size := proto.Size(c); size > maxCommandBytes {
-		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
+		return nil, invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
 	}
 	if mayUndo(c) {
 		var err error
 		if c.AsOf, err = s.asOf(ctx, c); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	encoded, err := await(ctx, func(done func([]byte, error)) {
 		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)
 	})
 	if err != nil {
-		return unavailable("the registry has not answered, and may or may not have acted: see meridian status")
+		return nil, unavailable("the registry has not answered, and may or may not have acted: see meridian status")
 	}
-	_, err = s.decode(encoded, body)
-	return err
+	return s.decode(encoded, body)
 }
 
 type watchingKey struct{}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	random "math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,6 +39,7 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 		return err
 	}
 	defer s.tellOfImage(source.node, &control.ExportQuestion{Image: page.Image, Reader: source.reader, GiveUp: true})
+	out.ResponseHeader().Set(apiv1.AsOfHeader, strconv.FormatUint(source.asOf, 10)) // for a deletion that relies on this export
 	return (&export{Server: s, out: out, dataOnly: r.Msg.DataOnly, noted: address}).send(ctx, address, source, page)
 }
 
@@ -115,6 +117,7 @@ type exportSource struct {
 	owner   string
 	tenant  string
 	class   *apiv1.Class
+	asOf    uint64 // see whereToExport
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
@@ -122,13 +125,13 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for {
-		where, err := s.whereToExport(ctx, address)
+		where, asOf, err := s.whereToExport(ctx, address)
 		if err != nil {
 			return source, nil, err
 		}
 		leader, err := s.leaderOf(ctx, grid.GroupID(where.Group))
 		if err == nil {
-			source = exportSource{leader, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant, where.Service.Class}
+			source = exportSource{leader, where.Service.Id, random.Uint64() | 1, where.Service.Owner, where.Service.Tenant, where.Service.Class, asOf}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
@@ -138,9 +141,11 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 }
 
 // whereToExport is refused by the registry for a caller who may not change the service.
-func (s *Server) whereToExport(ctx context.Context, address string) (*apiv1.WhereResponse, error) {
+// The index is the one that the registry has noted as the export's beginning.
+func (s *Server) whereToExport(ctx context.Context, address string) (_ *apiv1.WhereResponse, index uint64, _ error) {
 	where, q := new(apiv1.WhereResponse), &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}
-	return where, s.submit(ctx, &request.Command{ToChange: true, ToExport: true, Kind: q}, where, commandTimeout)
+	response, err := s.submitForIndex(ctx, &request.Command{ToChange: true, ToExport: true, Kind: q}, where, commandTimeout)
+	return where, response.GetIndex(), err
 }
 
 func (s *Server) leaderOf(ctx context.Context, group grid.GroupID) (grid.NodeID, error) {

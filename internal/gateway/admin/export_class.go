@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// firstStandstill is how long a class's calls wait at most, if its export's gateway dies. Each further try allows twice as long for a checkpoint.
-	firstStandstill, lastStandstill = 2 * time.Second, 16 * time.Second
+	// A group's partitions stand still for at most firstSlack times what it took to pin an image, as they do if their export's gateway dies.
+	// Each further try allows twice as long, up to lastStandstill. No group counts as quicker than quickPinning.
+	firstSlack, quickPinning, lastStandstill = 4, 500 * time.Millisecond, time.Minute
 	// imageRenewal is how often an export renews the images that it is not reading: see limits.Move.ImageLease.
 	imageRenewal = 5 * time.Second
 )
@@ -33,7 +34,8 @@ type classPart struct {
 	marks    *control.Marks
 	node     grid.NodeID
 	reader   uint64
-	image    uint64 // 0 until it is pinned
+	image    uint64        // 0 until it is pinned
+	pinning  time.Duration // how long that took on trial
 }
 
 // exportClass sends an export for each partition, all as of one moment. Only the first has the module's code.
@@ -63,20 +65,19 @@ func (s *Server) exportClass(ctx context.Context, q *apiv1.ExportRequest, out *c
 	return nil
 }
 
-// pinClass follows the partitions, and their groups' leaders, until it has images of one moment.
+// pinClass follows the partitions, and their groups' leaders, until it has images of one moment. A try that has begun may outlast pageTimeout.
 func (s *Server) pinClass(ctx context.Context, class string) ([]*apiv1.Service, []*classPart, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	for standstill := firstStandstill; ; standstill = min(2*standstill, lastStandstill) {
+	began := time.Now()
+	for slack := time.Duration(firstSlack); ; slack = min(2*slack, lastStandstill/quickPinning) {
 		partitions, err := s.partitionsToExport(ctx, class)
 		if err != nil {
 			return nil, nil, err
 		}
 		parts := partsOf(partitions)
-		if err = s.pinTogether(ctx, parts, standstill); err == nil {
+		if err = s.pinTogether(ctx, parts, slack); err == nil {
 			return partitions, parts, nil
 		}
-		if s.unpin(parts); !process.Sleep(ctx, 200*time.Millisecond) {
+		if s.unpin(parts); time.Since(began) > pageTimeout || !process.Sleep(ctx, 200*time.Millisecond) {
 			return nil, nil, err
 		}
 	}
@@ -97,7 +98,7 @@ func (s *Server) partitionsToExport(ctx context.Context, class string) ([]*apiv1
 		return nil, errorf(connect.CodeNotFound, "there is no class %q", class)
 	}
 	slices.SortFunc(partitions, func(a, b *apiv1.Service) int { return cmp.Compare(a.Id, b.Id) })
-	first, err := s.whereToExport(ctx, partitions[0].Address)
+	first, _, err := s.whereToExport(ctx, partitions[0].Address)
 	if err != nil {
 		return nil, err
 	}
@@ -121,50 +122,75 @@ func partsOf(partitions []*apiv1.Service) (parts []*classPart) {
 
 var errClassChanged = errors.New("its partitions have moved or run while their images were made")
 
-// pinTogether takes each step in all groups before the next. Each image is of a state between its group's two marks. If those are the
-// same in every group, all partitions had the images' states at once: when the last of the first marks was read.
-func (s *Server) pinTogether(ctx context.Context, parts []*classPart, standstill time.Duration) error {
-	inAll := func(step func(*classPart) error) error { return cmp.Or(inParallel(parts, step)...) }
-	// A group that is down is found before the others stand still for it.
-	if err := inAll(func(p *classPart) (err error) {
-		p.node, err = s.leaderOf(ctx, p.group)
-		return err
-	}); err != nil {
+// pinTogether pins an image in each group, of a state between the group's two marks. All first marks are read before any second one. So if
+// each group's two are the same, all partitions had the images' states at once: when the last of the first marks was read.
+// Slower groups stand still first, and each goes on as soon as it has its second mark. So none waits for one that is much slower.
+func (s *Server) pinTogether(ctx context.Context, parts []*classPart, slack time.Duration) error {
+	if err := cmp.Or(inParallel(parts, func(p *classPart) error { return s.timePinning(ctx, p) })...); err != nil {
 		return err
 	}
-	defer inParallel(parts, func(p *classPart) error {
-		_, err := s.marksOf(context.WithoutCancel(ctx), p, new(uint32))
-		return err
-	})
-	ctx, cancel := context.WithTimeout(ctx, standstill)
-	defer cancel()
-	err := inAll(func(p *classPart) (err error) {
-		p.marks, err = s.marksOf(ctx, p, new(uint32(standstill.Milliseconds())))
-		return err
-	})
-	if err == nil {
-		err = inAll(func(p *classPart) error {
+	var still []*classPart
+	var err error
+	for _, wave := range wavesOf(parts) {
+		standstill := min(slack*wave[0].pinning, lastStandstill)
+		still = append(still, wave...)
+		err = cmp.Or(inParallel(wave, func(p *classPart) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, standstill)
+			defer cancel()
+			if p.marks, err = s.marksOf(ctx, p, new(uint32(standstill.Milliseconds())), pageTimeout); err != nil {
+				return err
+			}
 			page, err := s.exportPage(ctx, exportSource{node: p.node, reader: p.reader}, 0, nil)
 			p.image = page.GetImage()
 			return err
-		})
+		})...)
+		if err != nil {
+			break
+		}
 	}
-	if err == nil {
-		err = inAll(func(p *classPart) error {
-			marks, err := s.marksOf(ctx, p, nil)
-			if err == nil && !proto.Equal(marks, p.marks) {
-				return unavailable("%w: export again", errClassChanged)
-			}
+	return cmp.Or(inParallel(still, func(p *classPart) error {
+		defer s.marksOf(context.WithoutCancel(ctx), p, new(uint32), queryTimeout)
+		if err != nil {
 			return err
-		})
+		}
+		marks, err := s.marksOf(ctx, p, nil, pageTimeout)
+		if err == nil && !proto.Equal(marks, p.marks) {
+			return unavailable("%w: export again", errClassChanged)
+		}
+		return err
+	})...)
+}
+
+// timePinning pins an image and gives it back. So a group that is slow or down is found before any stands still.
+func (s *Server) timePinning(ctx context.Context, p *classPart) (err error) {
+	if p.node, err = s.leaderOf(ctx, p.group); err != nil {
+		return err
 	}
-	return err
+	began, source := time.Now(), exportSource{node: p.node, reader: random.Uint64() | 1}
+	page, err := s.exportPage(ctx, source, 0, nil)
+	if err != nil {
+		return err
+	}
+	p.pinning = max(time.Since(began), quickPinning)
+	s.tellOfImage(p.node, &control.ExportQuestion{Image: page.Image, Reader: source.reader, GiveUp: true})
+	return nil
+}
+
+// wavesOf sorts parts, slowest first, and cuts them into runs whose times are within a factor of two.
+func wavesOf(parts []*classPart) (waves [][]*classPart) {
+	for _, p := range slices.SortedFunc(slices.Values(parts), func(a, b *classPart) int { return cmp.Compare(b.pinning, a.pinning) }) {
+		if len(waves) == 0 || 2*p.pinning < waves[len(waves)-1][0].pinning {
+			waves = append(waves, nil)
+		}
+		waves[len(waves)-1] = append(waves[len(waves)-1], p)
+	}
+	return waves
 }
 
 // marksOf first has the partitions stand still for so many milliseconds, unless that is nil.
-func (s *Server) marksOf(ctx context.Context, p *classPart, standstill *uint32) (*control.Marks, error) {
+func (s *Server) marksOf(ctx context.Context, p *classPart, standstill *uint32, timeout time.Duration) (*control.Marks, error) {
 	q := &control.MarksQuestion{Services: p.services, StandstillMillis: standstill}
-	report, err := s.ask(ctx, p.group, &control.Question{Kind: &control.Question_Marks{Marks: q}, Confirmed: true}, queryTimeout)
+	report, err := s.ask(ctx, p.group, &control.Question{Kind: &control.Question_Marks{Marks: q}, Confirmed: true}, timeout)
 	if err == nil && len(report.Marks.GetSpaces()) != len(p.services) {
 		err = unavailable("%w: export again", errClassChanged)
 	}

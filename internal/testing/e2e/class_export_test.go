@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"meridian/internal/node/localgrid"
 )
 
 // L4015. One client adds 1 to each instance in turn. So at any moment their totals, in that order, step down by 1 at most once.
@@ -58,5 +61,41 @@ func TestTheExportOfABusyClassIsOfOneMoment(t *testing.T) {
 		if totals[0] < 1 || !slices.IsSorted(totals) || totals[len(keys)-1] > totals[0]+1 {
 			u.Errorf("the class never had the totals of export %d, from the last instance to the first: %v", i, totals)
 		}
+	}
+}
+
+// P5343.
+func TestAClassesExportHoldsUpNoHealthyGroupForASlowOne(t *testing.T) {
+	t.Parallel()
+	const flush = 2 * time.Second // the slow group stands still for at least three
+	u := newWarmUser(t)
+	u.run("up --groups 2 --replicas 3 --port 0 --detach")
+	u.run("deploy examples/counter --class account --partitions 4")
+	healthy := "account@a"
+	for decoded[place](u, "where %s", healthy).Group != 0 {
+		healthy += "a"
+	}
+	u.prints("call "+healthy+" add 1", "1")
+	c := u.dialGrid()
+	u.onEachReplica(1, func(n *localgrid.Node) error { return n.DelayFlushes(flush) })
+
+	ended := make(chan error, 1)
+	go func() {
+		_, text, err := u.try(nil, "export account account.export")
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, text)
+		}
+		ended <- err
+	}()
+	var longest time.Duration
+	for len(ended) == 0 {
+		began := time.Now()
+		_, err := c.Call(u.Context(), healthy, "add", []byte("1"))
+		u.must(err)
+		longest = max(longest, time.Since(began))
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err := <-ended; err != nil || longest > 5*flush/2 {
+		u.Errorf("a call on the healthy group waited %v, and the export ended with: %v", longest, err)
 	}
 }
