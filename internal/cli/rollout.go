@@ -118,6 +118,10 @@ func rollOut(ctx context.Context, cmd *cobra.Command, flags rolloutFlags) (err e
 	if len(result.Behind) > 0 {
 		r.Note(`Those follow once they run, and have the program. If one doesn't, run "meridian rollout" again.`)
 	}
+	if len(result.Disputed) > 0 {
+		return advise(fmt.Errorf("the grid runs this build, but calls wait in %s: no majority of the replicas has confirmed a state", groupList(result.Disputed)),
+			`See "A disputed state" in docs/runbook.md.`)
+	}
 	return report(cmd, map[string]any{
 		"commit": version.Commit, "formats": version.Formats, "sha256": r.Program, "changed": result.Changed, "left_behind": append([]string{}, result.Behind...),
 	}, text, version)

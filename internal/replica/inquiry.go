@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/platform/limits"
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
 	"meridian/internal/statemachine/machine"
@@ -226,7 +227,7 @@ func (r *Replica) weighAnswers() {
 	index, peers := q.differing()
 	if t := r.tally(index); t.differ > t.agree && t.differ < grid.Majority(r.cfg.Replicas) && t.behind+t.unheard == 0 {
 		q.dispute = fmt.Sprintf("%s: its state differs from that of replicas %v, and no majority can say which is right. "+
-			"Start any replica that is down, or else see the runbook", Disputed, peers)
+			"Start any replica that is down, or else see the runbook", control.Disputed, peers)
 	}
 	if before == "" && q.dispute != "" {
 		r.cfg.Log.Error("this replica's state is disputed, and no majority can settle it", "index", index, "peers", peers)
@@ -234,8 +235,11 @@ func (r *Replica) weighAnswers() {
 	}
 }
 
-// Disputed begins the Health.WaitingFor of a replica whose state no majority can confirm or outvote.
-const Disputed = "a dispute to be settled"
+// uncompared reports whether the state is an earlier build's, and no majority is known to have had it under this one.
+func (r *Replica) uncompared() bool {
+	since := r.cfg.Upgrade.View().Since
+	return since != 0 && !r.state.restoring && r.state.verification.verified.index <= since
+}
 
 // A hashFrame asks for a peer's hash at an index, or answers with that at the index or the last before it.
 type hashFrame struct {

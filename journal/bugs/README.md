@@ -647,6 +647,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L5322](L5322-a-class-returned-to-a-module-without-its-migration.md): a class of the last release returned to a module without its migration.
 - [L5323](L5323-a-migration-that-destroys-skipped-the-next.md): a migration that called Destroy made sleepers skip the next.
 - [L5324](L5324-forward-after-an-undo-migrated-twice.md): going forward after an undo migrated instances twice.
+- [S5361](S5361-no-way-out-of-a-rollouts-dispute.md): the way out of a rollout's dispute was refused, and `rollout` called the grid ready.
 - [S5325](S5325-reviving-a-class-cut-a-group-off.md): reviving a class cut a healthy group off from the registry.
 - [H5326](H5326-a-classs-migrations-escaped-the-quota.md): a class's migrations escaped the quota of bytes.
 - [S4118](S4118-a-misspelt-migration-blocked-a-classs-upgrades.md): a misspelt migration was half applied, and blocked the right upgrade.

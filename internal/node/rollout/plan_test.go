@@ -42,6 +42,7 @@ type fakeGrid struct {
 	// before, if set, sees each request of a rollout, and may fail it.
 	before   func(*apiv1.RolloutRequest) error
 	debtFile string
+	replicas func() []*apiv1.ReplicaStatus // of group 0, if set
 }
 
 func inFakeGrid(t *testing.T, test func(*testing.T, *fakeGrid)) {

@@ -71,6 +71,8 @@ type Rollout struct {
 type Result struct {
 	Changed bool     // or else the grid had the program already
 	Behind  []string // a line for each node that has yet to serve with it
+	// Disputed names the groups that have the program, and don't serve, since no majority of their replicas shares a state.
+	Disputed []string
 }
 
 // begin returns what ends a run.
@@ -79,9 +81,19 @@ func (r *Rollout) begin() (end func()) {
 	return end
 }
 
-// Run returns when the grid serves with the program, and nothing is left of any earlier run.
+// Run returns when the grid serves with the program, but for Result.Disputed, and nothing is left of any earlier run.
 func (r *Rollout) Run(ctx context.Context) (result Result, err error) {
 	defer r.begin()()
+	if result, err = r.switchAll(ctx); err != nil {
+		return result, err
+	}
+	if result.Disputed, err = r.awaitAgreement(ctx, unreadyTimeout); err != nil {
+		return result, fmt.Errorf("the grid has switched, but can't be asked whether its replicas agree, and the command can be run again: %w", err)
+	}
+	return result, nil
+}
+
+func (r *Rollout) switchAll(ctx context.Context) (result Result, err error) {
 	view, err := r.look(ctx)
 	if err != nil {
 		return result, err

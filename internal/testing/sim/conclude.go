@@ -10,7 +10,6 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
-	"meridian/internal/replica"
 	"meridian/internal/statemachine/registry/request"
 	"meridian/internal/testing/sim/testservice"
 )
@@ -113,7 +112,7 @@ func (s *simulation) settleDisputes(g *group, seconds int) {
 }
 
 func (m *member) disputed() bool {
-	return m.running() && strings.HasPrefix(m.replica.Health().WaitingFor, replica.Disputed)
+	return m.running() && strings.HasPrefix(m.replica.Health().WaitingFor, control.Disputed)
 }
 
 // awaitOutcomes allows for a client's patience with a deferred reply, but only if one will never be given.

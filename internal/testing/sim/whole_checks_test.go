@@ -99,13 +99,56 @@ func TestARolloutGivesAwayNoInheritedStateThatIsDisputed(t *testing.T) {
 		late.start()
 		s.pass(30 * time.Second)
 		s.expect(s.reached["event: catch-up done"] == 0, "a disputed state has been copied")
-		s.wipe(wrong) // as the runbook says
+		s.wipe(wrong)
 		wrong.installed.build = s.ordered
 		wrong.start()
 		s.await(waitLimit, s.unfinishedRollout)
 		s.await(waitLimit, s.unreadyReplicas)
 		s.expect(!slices.ContainsFunc(g.members, (*member).hasStrayRecord), "a replica has the wrong record")
 	})
+}
+
+// S5361. Only the two that differ have the last calls.
+func TestARolloutsDisputeShowsAtOnceAndEndsWhenOneGivesUpItsState(t *testing.T) {
+	t.Parallel()
+	for name, wrongLeads := range map[string]bool{"a follower": false, "the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, calm(1, 3), func(s *simulation) {
+				g, c := s.groups[0], s.deployOn(0)[0]
+				followers := except(g.members, g.leader())
+				wrong, late := followers[0], followers[1]
+				if wrongLeads {
+					wrong = g.leader()
+				}
+				write := testservice.Task{Keys: 50, Writes: 2, ValueBytes: 100}
+				late.kill()
+				s.expectServed(c, write, waitLimit)
+				wrong.spoilOwnSpace()
+				s.beginRollout()
+				content := func(m *member) bool {
+					return m.running() && m.replica.Health().Ready && m.replica.Health().WaitingFor == ""
+				}
+				for end := s.Now() + waitLimit; s.reached["event: state disputed"] == 0; s.pass(10 * time.Millisecond) {
+					s.expect(s.Now() < end, "there is no dispute")
+					for _, m := range g.members {
+						s.expect(m.installed.build != s.ordered || !content(m), "%v doesn't say that its state is in doubt", m)
+					}
+				}
+				late.start()
+				s.pass(10 * time.Second)
+
+				wrong.kill() // as the runbook says
+				wrong.disk.RemoveState()
+				wrong.start()
+				s.await(waitLimit, s.unfinishedRollout)
+				s.await(waitLimit, func() string {
+					return unless(!slices.ContainsFunc(g.members, func(m *member) bool { return !content(m) }), "a replica still waits")
+				})
+				s.expect(!slices.ContainsFunc(g.members, (*member).hasStrayRecord), "a replica has the wrong record")
+				s.expectServed(c, write, waitLimit)
+			})
+		})
+	}
 }
 
 // S4103

@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/storage/durable"
 )
 
 const (
@@ -187,6 +189,14 @@ func (d *Disk) EmptyHistory() {
 		}
 	}
 	d.settle()
+}
+
+// RemoveState takes away the store's files, and leaves the log.
+func (d *Disk) RemoveState() {
+	for _, name := range list(d.files, stateDir) {
+		must(d.files.RemoveAll(name))
+	}
+	must(durable.SyncDir(d.files, stateDir))
 }
 
 // Rot flips a bit in the middle of each of the store's tables. When that is noticed depends on Pebble's
