@@ -2,7 +2,9 @@
 
 Calls share a group by tenant, service and instance. Queries took turns only by service, and a gateway encoded events in order of arrival. Trials showed each failing a quiet neighbour: [H4207](bugs/H4207-one-tenants-queries-crowd-out-others.md), [P4309](bugs/P4309-one-instances-queries-crowd-out-its-neighbours.md) and [H4210](bugs/H4210-one-tenants-events-fill-a-gateway.md).
 
-`admission.Turns` is a queue in which holders take turns. A replica has one of lines, by tenant, and each line has one of queries, by instance. A gateway has one of pages, by tenant.
+`admission.Turns` is a queue in which holders take turns. Each of a replica's lines has one of queries, by instance. A gateway has one of pages, by tenant.
+
+At first a replica's tenants took turns in that way too, a line each. That was a wrong guess, since lines differ a thousandfold in cost ([H5420](bugs/H5420-short-queries-waited-for-long-ones.md)). Now they are in an `admission.TimeShares`, where the one that has used least time goes next. The figures below are from before that.
 
 | the quiet neighbour's | before | after |
 |---|---|---|

@@ -5,7 +5,7 @@
 // change. The state may be tentative, so its results go to the desk's owner, who sends them only once it is verified. Each names the
 // state's index, and the gateway judges by that. So nothing here can make an answer stale, and a query that is lost is sent again.
 //
-// Tenants take turns, a stint at a time, and so do a tenant's services. Within its turn, a partition's instances do, a query at a time.
+// Tenants get equal time. A tenant's services take turns, a stint at a time. Within its turn, a partition's instances do, a query at a time.
 // A service that is frozen, or has yet to arrive, answers nothing: its queries wait, and learn of its
 // new owner from the entry that brings it. journal/queries.md has the designs that were rejected.
 package queries
@@ -83,10 +83,10 @@ type Desk struct {
 	early      []*request // whose floors the state had yet to reach
 	earlyBytes int
 	lines      map[grid.ServiceID]*line
-	ready      admission.Turns[string, *line] // by tenant
-	aside      []*line                        // they wait for an entry, a module or the end of a rest
-	bytes      int                            // in all lines
-	lastIndex  uint64                         // of the last turn
+	ready      admission.TimeShares[string, *line] // by tenant
+	aside      []*line                             // they wait for an entry, a module or the end of a rest
+	bytes      int                                 // in all lines
+	lastIndex  uint64                              // of the last turn
 
 	turn     turn
 	programs programs

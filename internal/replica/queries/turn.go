@@ -84,7 +84,7 @@ func (d *Desk) prepare(l *line) bool {
 // takeTurn answers the queries of the turn's line, until the stint is over.
 func (d *Desk) takeTurn(s *stint) {
 	t, l := &d.turn, d.turn.line
-	now := d.cfg.World.Elapsed()
+	now, workBefore := d.cfg.World.Elapsed(), s.work
 	var rest time.Duration
 	var resting string
 	for q := l.waiting.Front(); q != nil; q = l.waiting.Front() {
@@ -123,6 +123,7 @@ func (d *Desk) takeTurn(s *stint) {
 	if rest > 0 {
 		d.rest(l, resting, rest)
 	}
+	d.ready.Charge(max(s.work-workBefore, d.cfg.World.Elapsed()-now))
 	d.endTurn()
 }
 

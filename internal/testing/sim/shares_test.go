@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,36 @@ func TestTenantsTakeTurnsAtQueriesHoweverManyServicesTheyHave(t *testing.T) {
 			s.expectReplies(readings...)
 		}
 		s.expect(slices.Contains(ran[:3], quiet.address), "the queries have run in the order %v", ran)
+	})
+}
+
+// H5420.
+func TestATenantsShortQueriesDoNotEachWaitForAnothersLongOne(t *testing.T) {
+	scenario(t, calm(1, 1), func(s *simulation) {
+		var ran string
+		s.wrap = func(p sandbox.Program) sandbox.Program {
+			return priced{p, func(m *sandbox.Message) time.Duration {
+				switch {
+				case m.Kind != sandbox.KindQuery:
+					return 0
+				case strings.HasPrefix(m.Self, meteredTenant+":"):
+					ran += "s"
+					return 0
+				}
+				ran += "L"
+				return 2 * time.Millisecond
+			}}
+		}
+		all := append(s.deployOn(make([]grid.GroupID, 12)...), s.deployForAcme(nil, make([]grid.GroupID, 12)...)...)
+		for range 2 { // the first round finds the routes
+			var readings []*reading
+			ran = ""
+			for _, to := range all {
+				readings = append(readings, s.read(s.gateways[0], to, time.Second))
+			}
+			s.expectReplies(readings...)
+		}
+		s.expect(strings.Count(strings.Trim(ran, "L"), "L") <= 2, "the short and the long queries have run in the order %s", ran)
 	})
 }
 
