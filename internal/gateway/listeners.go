@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +50,9 @@ type listener struct {
 	end     context.CancelCauseFunc
 	beat    chan struct{} // has room for one
 
-	mu      sync.Mutex    // is held during a write
-	writes  atomic.Uint64 // that have begun
-	writing atomic.Int64  // the bytes of one that has yet to end
+	mu      sync.Mutex               // is held during a write
+	writes  atomic.Uint64            // that have begun
+	writing atomic.Pointer[[][]byte] // the parts of one that has yet to end, which never change
 
 	// Under the lock of listeners.
 	place *list.Element // nil once it has lost that
@@ -149,29 +150,56 @@ func (ls *listeners) sweep(stopping error, stalled func()) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for _, own := range ls.byAccount {
-		var stuck int64
+		var stuck heldEvents
 		for place := own.Front(); place != nil; {
 			l := place.Value.(*listener)
 			if place, l.still = place.Next(), l.still+sweepEvery; l.seen != l.writes.Load() {
 				l.seen, l.still = l.writes.Load(), 0
 			}
-			switch bytes := l.writing.Load(); {
+			switch parts := l.writing.Load(); {
 			case stopping != nil || l.ctx.Err() != nil:
 				ls.cut(l, stopping)
-			case bytes == 0 && l.still >= events.HeartbeatEvery-sweepEvery:
+			case parts == nil && l.still >= events.HeartbeatEvery-sweepEvery:
 				select {
 				case l.beat <- struct{}{}:
 				default:
 				}
-			case bytes == 0 || l.still == 0:
-			case l.still >= bodyTimeout || stuck+bytes > maxStuckBytes:
+			case parts == nil || l.still == 0:
+			case l.still >= bodyTimeout || !stuck.admit(*parts):
 				ls.cut(l, nil)
 				stalled()
-			default:
-				stuck += bytes
 			}
 		}
 	}
+}
+
+// heldEvents counts the memory that blocked writes hold. A topic's listeners are given tails of the same texts, and each text counts once.
+type heldEvents struct {
+	bytes   int
+	longest map[*byte]int // tail of each text, by its last byte
+}
+
+// admit counts a write, unless that would pass maxStuckBytes.
+func (h *heldEvents) admit(parts [][]byte) bool {
+	more := 0
+	for _, part := range parts {
+		if len(part) > 0 {
+			more += max(0, len(part)-h.longest[&part[len(part)-1]])
+		}
+	}
+	if h.bytes+more > maxStuckBytes {
+		return false
+	}
+	if h.bytes += more; h.longest == nil {
+		h.longest = map[*byte]int{}
+	}
+	for _, part := range parts {
+		if len(part) > 0 {
+			last := &part[len(part)-1]
+			h.longest[last] = max(h.longest[last], len(part))
+		}
+	}
+	return true
 }
 
 // send writes unless the subscription has ended, and reports whether that goes on. Any goroutine may call it.
@@ -187,10 +215,8 @@ func (l *listener) send(parts ...[]byte) bool {
 // write needs the listener's lock. It reports whether the connection has taken all.
 func (l *listener) write(parts ...[]byte) bool {
 	l.writes.Add(1)
-	defer l.writing.Store(0)
-	for _, part := range parts {
-		l.writing.Add(int64(len(part)))
-	}
+	l.writing.Store(new(slices.Clone(parts))) // the caller reuses that list, while a sweep may still read this one
+	defer l.writing.Store(nil)
 	for _, part := range parts {
 		if _, err := l.w.Write(part); err != nil {
 			return false

@@ -45,7 +45,7 @@ func TestOnlyListenersThatDontReadAreCut(t *testing.T) {
 	all, others := fill(t, ls, listenerOf(4)), fill(t, ls, listenerOf(1))
 	idle, busy, stuck, beyond := all[0], all[1], all[2], all[3]
 	for _, l := range []*listener{busy, stuck, beyond, others[0]} {
-		l.writing.Store(maxStuckBytes)
+		l.writing.Store(&[][]byte{make([]byte, maxStuckBytes)})
 	}
 	cut := 0
 	sweep := func(times int) {
@@ -69,6 +69,21 @@ func TestOnlyListenersThatDontReadAreCut(t *testing.T) {
 }
 
 // P4325.
+// P5421.
+func TestEventsThatListenersShareCountOnce(t *testing.T) {
+	ls, text := newListeners(), make([]byte, maxStuckBytes/4)
+	ls.places = 100
+	for i, l := range fill(t, ls, listenerOf(100)) {
+		l.writing.Store(&[][]byte{text[100-i:]})
+	}
+	for range 3 {
+		ls.sweep(nil, func() {})
+	}
+	if ls.len() != 100 {
+		t.Errorf("%v of 100 are left", ls.len())
+	}
+}
+
 func TestListenersCountForEachTokenOrUser(t *testing.T) {
 	g := newTestGrid(t)
 	shop := g.addUserKey("shop")

@@ -73,6 +73,7 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
 		return
 	}
+	defer visitorOf(r).stream()()
 	g.metrics.pipelines.Inc()
 	defer g.metrics.pipelines.Dec()
 

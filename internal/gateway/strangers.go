@@ -18,6 +18,7 @@ import (
 
 	"meridian/internal/gateway/admin"
 	"meridian/internal/platform/connlimit"
+	"meridian/internal/protocol/grid"
 )
 
 const (
@@ -50,6 +51,10 @@ const (
 	maxCredit = 64 << 10
 	// largestRecord is that of TLS, with room for its framing.
 	largestRecord = 17 << 10
+
+	// A socket takes this much that it can't send yet. A whole reply fits, even in base64, and then counts no more against its token.
+	// A subscription or a pipeline is written without end, and only a write that blocks shows that its client doesn't read.
+	unsentOfReplies, unsentOfStreams = 2 * grid.MaxBodyBytes, 4 * progressBytes
 )
 
 // A lobby bounds what is held for those who have not been let in. When it is full, whoever has been there longest loses
@@ -157,6 +162,7 @@ type visitor struct {
 	idled       bool    // one of HTTP/2 is idle before its first request
 	busy, gone  bool
 	admitted    int // its open requests that have been let in
+	streams     int // its subscriptions, or its pipeline
 
 	waiting, strange seat
 }
@@ -339,6 +345,21 @@ func (v *visitor) listen(multiplexed bool) (leave func()) {
 	return func() { count(-1) }
 }
 
+// stream notes a subscription or a pipeline, until end is called. A proxy may use the connection for calls after that.
+func (v *visitor) stream() (end func()) {
+	count := func(change int) {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if v.streams += change; v.streams > 0 {
+			limitUnsent(v.Conn, unsentOfStreams)
+		} else {
+			limitUnsent(v.Conn, unsentOfReplies)
+		}
+	}
+	count(+1)
+	return func() { count(-1) }
+}
+
 // swamped reports whether there are far more goroutines than listeners explain. Nothing else shows the requests that the server answers by
 // itself, or whose they are. So then no connection of HTTP/2 may begin to listen, and one that listens is closed if it sends anything.
 func (s *strangers) swamped() bool {
@@ -394,7 +415,7 @@ func (d door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	endIfUnacknowledged(conn, bodyTimeout) // a small write fits the socket's buffer, so its deadline finds no dead client
-	limitUnsent(conn, 4*progressBytes)     // what a client leaves unread is counted only while its write blocks
+	limitUnsent(conn, unsentOfReplies)
 	return d.strangers.meet(conn), nil
 }
 

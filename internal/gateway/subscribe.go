@@ -55,6 +55,7 @@ func (g *Gateway) guardSubscriptions() http.Handler {
 		b.leave(plainWeight)
 		defer g.listeners.remove(l)
 		defer visitorOf(r).listen(r.ProtoMajor > 1)()
+		defer visitorOf(r).stream()()
 		defer context.AfterFunc(g.ctx, func() { l.end(context.Canceled) })()
 		g.serveSubscription(w, r, l, s, timeout)
 	})

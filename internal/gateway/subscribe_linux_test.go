@@ -9,7 +9,7 @@ import (
 	"meridian/internal/identity/token"
 )
 
-// P5024: a write that is blocked counts as a client that doesn't read. That is true only if the socket takes little more than it can send.
+// H4212, P5024: a write that is blocked counts as a client that doesn't read. That is true only if the socket takes little more than it can send.
 func TestAListenersSocketShowsASlowReadersProgress(t *testing.T) {
 	g := newTestGrid(t)
 	gateway := g.open(0, Config{})
@@ -26,8 +26,8 @@ func TestAListenersSocketShowsASlowReadersProgress(t *testing.T) {
 		raw.Control(func(fd uintptr) { limit, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
 		if err != nil {
 			t.Skip(err)
-		} else if limit <= 0 {
-			t.Error("the socket has no limit on unsent bytes")
+		} else if limit <= 0 || limit > 256<<10 {
+			t.Errorf("the socket's limit of unsent bytes is %d", limit)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian/internal/identity/token"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/pipeline"
 	"meridian/internal/testing/slow"
 )
@@ -69,8 +70,8 @@ func TestAnIdleConnectionIsProbedAgainAfterTheLongestCut(t *testing.T) {
 	}
 }
 
-// H4212.
-func TestEveryClientsSocketTakesLittleThatItCannotSend(t *testing.T) {
+// H4212, P5422.
+func TestASocketTakesAWholeReplyButLittleOfAStream(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -88,9 +89,18 @@ func TestEveryClientsSocketTakesLittleThatItCannotSend(t *testing.T) {
 	}
 	defer conn.Close()
 	raw, _ := conn.(*visitor).Conn.(*net.TCPConn).SyscallConn()
-	var limit int
-	raw.Control(func(fd uintptr) { limit, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
-	if limit <= 0 || limit > 256<<10 {
-		t.Errorf("its limit of unsent bytes is %d", limit)
+	expect := func(when string, least, most int) {
+		var limit int
+		raw.Control(func(fd uintptr) { limit, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) })
+		if limit < least || limit > most {
+			t.Errorf("%s its limit of unsent bytes is %d", when, limit)
+		}
 	}
+	const reply = grid.MaxBodyBytes * 3 / 2
+	expect("at first", reply, 2<<20)
+	endFirst, endSecond := conn.(*visitor).stream(), conn.(*visitor).stream()
+	endFirst()
+	expect("with a stream", 1, 256<<10)
+	endSecond()
+	expect("after its streams", reply, 2<<20)
 }

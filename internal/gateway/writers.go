@@ -81,7 +81,7 @@ func (ws *writers) work() {
 	var current *writer // under the lock
 	overdue := time.AfterFunc(time.Hour, func() {
 		ws.mu.Lock()
-		if current.writing.Load() > 0 { // or else it was this goroutine that had to wait
+		if current.writing.Load() != nil { // or else it was this goroutine that had to wait
 			current.slowUntil = time.Now().Add(slowTime)
 		}
 		ws.mu.Unlock()

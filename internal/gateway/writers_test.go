@@ -16,7 +16,7 @@ func TestTenantsTakeTurnsAtWritingAndAStuckWriteHoldsUpNobody(t *testing.T) {
 	for _, l := range append(fill(t, ls, listenerOf(crowd)), fill(t, ls, listenerOf(1))...) {
 		w := &writer{listener: l}
 		w.send = func(fanout.Delivery) { // no write ends, so each turn takes turnTime
-			w.writing.Store(1)
+			w.writing.Store(new([][]byte))
 			begun <- w
 			<-t.Context().Done()
 		}
@@ -38,7 +38,7 @@ func TestTenantsTakeTurnsAtWritingAndAStuckWriteHoldsUpNobody(t *testing.T) {
 	for _, w := range all {
 		ws.deliver(w, fanout.Delivery{})
 	}
-	stuck.writing.Store(1)
+	stuck.writing.Store(new([][]byte))
 	go ws.work()
 	if !comeFirst(stuck, other) {
 		t.Fatal("another tenant's listener has waited for the whole crowd")

@@ -6,6 +6,6 @@
 
 **The cause.** The gateway counts only the bytes of a write that blocks, and a socket took up to 4 MiB before that. Only pipelines limited their unsent bytes.
 
-**The fix.** Every client's connection has that limit, from the door on. The 100 now hold 18 MiB.
+**The fix.** A subscription's connection has that limit too. The 100 now hold 18 MiB. At first every connection had it, which caused [P5422](P5422-large-replies-were-dropped.md).
 
-**Tested by** `TestEveryClientsSocketTakesLittleThatItCannotSend` in `gateway`.
+**Tested by** `TestAListenersSocketShowsASlowReadersProgress` and `TestASocketTakesAWholeReplyButLittleOfAStream` in `gateway`.

@@ -6,6 +6,6 @@
 
 **The cause.** `sweep` in `gateway/listeners.go` takes a write that is blocked for 30 s for a client that doesn't read. But the socket's buffer grows to 4 MB, and the kernel wakes a writer only when about a third of that is free.
 
-**The fix.** Every socket that a gateway accepts now has `limitUnsent`, which only a pipeline had.
+**The fix.** A subscription's socket now has `limitUnsent`, which only a pipeline had.
 
 **The test** is `TestAListenersSocketShowsASlowReadersProgress` (`gateway`). It reads that option of the socket, since buffers differ between machines.
