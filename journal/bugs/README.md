@@ -445,6 +445,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P640](P640-the-warm-up-lets-a-flood-in.md): one resend lifted the cap on a flood.
 - [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out.
 - [H4212](H4212-listeners-that-dont-read-fill-sockets.md): listeners that didn't read filled the gateway's sockets.
+- [P5421](P5421-a-burst-cut-steady-listeners.md): a burst of events cut listeners that read steadily.
+- [P5422](P5422-large-replies-were-dropped.md): large replies were dropped or refused.
 - [P5024](P5024-a-slow-listener-is-cut.md): a listener that reads steadily is cut as one that doesn't read.
 - [S4106](S4106-a-large-open-request-stopped-a-revival.md): a large open request stopped a revival, and all later backups.
 
@@ -490,6 +492,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P2323](P2323-overdue-services-hid-another-tenants.md): one tenant's overdue services hid another's from its metrics.
 - [P4325](P4325-tokens-shared-a-limit-of-listeners.md): a token's first subscription was refused for what other tokens had open.
 - [H4207](H4207-one-tenants-queries-crowd-out-others.md): one tenant's queries to a class got other tenants' queries refused.
+- [H5420](H5420-short-queries-waited-for-long-ones.md): a busy tenant got a light tenant's queries to a class refused.
 - [H4208](H4208-one-tenants-users-fill-the-pool-of-sessions.md): one tenant's users shut another tenant's HTTP calls out.
 - [H4210](H4210-one-tenants-events-fill-a-gateway.md): one tenant's events take much of a gateway's memory.
 - [P4304](P4304-a-hanging-host-takes-its-tenants-quota.md): a host that hangs takes its tenant's whole quota.
@@ -497,6 +500,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4309](P4309-one-instances-queries-crowd-out-its-neighbours.md): one instance's queries got its neighbours' queries refused.
 - [P4310](P4310-queries-get-calls-refused.md): queries take a tenant over its quota of CPU, and its calls are refused.
 - [P4311](P4311-an-instance-passes-its-share-through-outcomes.md): an instance passed its share through outcomes.
+- [P5423](P5423-an-outcomes-first-call-passed-the-share.md): an instance passed its share by its outcomes' first calls.
 - [S4111](S4111-listeners-hear-nothing-at-a-quota.md): while a tenant was at its quota of CPU, its listeners heard nothing.
 - [P5022](P5022-a-renewed-token-counts-polls-twice.md): renewing a token counts a Go client's long polls twice.
 

@@ -36,6 +36,36 @@ func TestAChainOfOutcomesLeavesRoomForOtherInstances(t *testing.T) {
 	}
 }
 
+// P5423.
+func TestOutcomesWhoseFirstCallsAreLargerLeaveRoomForOtherInstances(t *testing.T) {
+	g := newClassBench(t)
+	g.farIsUp = true
+	ask := func(h sandbox.Host, context int) error {
+		return h.Call([]byte("far"), []byte("m"), nil, []byte("heard"), make([]byte, context), 0)
+	}
+	const batches, batch = 14, 500
+	for range batches {
+		g.expect(g.do("job", func(h sandbox.Host, _ *sandbox.Message) (err error) {
+			for i := 0; i < batch && err == nil; i++ {
+				err = ask(h, 0)
+			}
+			return err
+		}), "replied")
+		g.acknowledgeAll(1)
+	}
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		ask(h, 3000)
+		return nil
+	}
+	for number := uint64(1); number <= batches*batch; number++ {
+		g.stream(1, (&grid.Message{Kind: grid.KindOutcome, To: partition, Epoch: 1, From: far, Number: number, Status: grid.Replied}).Append(nil))
+		g.acknowledgeAll(1)
+	}
+	for i := range 3 {
+		g.expect(g.do(fmt.Sprint("other", i), func(h sandbox.Host, _ *sandbox.Message) error { return ask(h, 3000) }), "replied")
+	}
+}
+
 func TestDestroyedInstancesThatHavePublishedLeaveNoKeyEach(t *testing.T) {
 	if knownbug.Open(t, "P4312", `keys of a partition with no instance: 100,`) {
 		return
