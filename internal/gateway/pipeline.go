@@ -73,7 +73,9 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
 		return
 	}
-	defer visitorOf(r).stream()()
+	if v, ok := beneathTLS(conn).(*visitor); ok {
+		defer v.stream()()
+	}
 	g.metrics.pipelines.Inc()
 	defer g.metrics.pipelines.Dec()
 
