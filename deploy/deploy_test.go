@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"meridian/internal/node/localgrid/gridtest"
-	"meridian/internal/node/memorypage"
 )
 
 const waitLimit = 2 * time.Minute
@@ -94,7 +93,7 @@ func (s *site) install(args ...string) {
 		if err := n.process.Start(); err != nil {
 			s.t.Fatal(err)
 		}
-		s.t.Cleanup(func() { n.process.Process.Kill(); n.process.Wait(); memorypage.Forget(folder) })
+		s.t.Cleanup(func() { n.process.Process.Kill(); n.process.Wait() })
 	}
 	for _, n := range written.Nodes {
 		s.get(n.Admin + "/readyz")

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/identity/topology"
-	"meridian/internal/node/memorypage"
 	"meridian/internal/platform/process"
 	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
@@ -42,16 +41,14 @@ type keeper struct {
 	waiting atomic.Pointer[string]          // for what, between lives
 	reopens atomic.Uint64
 	memory  replica.Memory
-	page    *memorypage.Page // a copy of that, or nil
 	marks   marks
 	data    *os.File          // the folder that it has locked and claimed
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
 func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
-	k := &keeper{node: n}
-	k.recall()
-	defer k.bequeath(ctx)
+	k := &keeper{node: n, memory: replica.DecodeMemory(n.inherited.Memory)}
+	defer func() { n.handover.Memory = k.memory.Encode() }()
 	k.waiting.Store(new("its disk to open"))
 	err := n.whenSpace(ctx, func() (err error) { k.data, err = lockData(n.folder.Path(n.config.Data)); return err })
 	if err != nil {
@@ -207,7 +204,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		default:
 		}
 	}
-	config.Timeline, config.Memory, config.Remember = k.timeline, &k.memory, k.remember
+	config.Timeline, config.Memory = k.timeline, &k.memory
 	config.Upgrade, config.Authority = k.upgrader.agent.Load(), k.directory.authority
 	var w *process.World
 	var r *replica.Replica

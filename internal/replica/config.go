@@ -67,8 +67,6 @@ type Config struct {
 	// Memory, if set, is written by Close and read by the next Open, so that a replica whose log is sound goes on counting.
 	// The owner keeps one for as long as its process runs.
 	Memory *Memory
-	// Remember, if set, is given each change to that, for a process that may be killed: see consensus.Config.
-	Remember func(Memory)
 	// Upgrade, if set, is the process's agent, with which the replica takes part in rollouts.
 	Upgrade *upgrade.Agent
 	// Formats, if set, take the place of this build's, the first of them that of its entries, and Convert that of its converter.

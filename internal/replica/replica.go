@@ -219,9 +219,7 @@ func (r *Replica) Close() error {
 		return r.store.Close()
 	}
 	if r.node != nil {
-		if *r.cfg.Memory = r.node.Memory(); r.cfg.Remember != nil {
-			r.cfg.Remember(*r.cfg.Memory)
-		}
+		*r.cfg.Memory = r.node.Memory()
 	}
 	return errors.Join(r.probes.Close(), r.store.Close(), r.log.Close())
 }

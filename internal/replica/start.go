@@ -46,8 +46,7 @@ func (r *Replica) start(index uint64) (err error) {
 	r.node, err = consensus.New(consensus.Config{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, OldDisks: r.cfg.OldDisks, Limits: &r.cfg.Limits.Consensus, Log: r.log, World: r.world,
 		Lane: r.control, Disk: &r.flushes, Changed: r.settle, Hashed: r.onHash, Running: r.running, Failed: r.fail, Event: r.cfg.Event,
-		Timeline: r.cfg.Timeline, LogFull: r.logFull, Burdened: r.burdened, Memory: *r.cfg.Memory, Remember: r.cfg.Remember,
-		Vital: r.cfg.Self.Group == grid.Registry,
+		Timeline: r.cfg.Timeline, LogFull: r.logFull, Burdened: r.burdened, Memory: *r.cfg.Memory, Vital: r.cfg.Self.Group == grid.Registry,
 	})
 	if err != nil {
 		return err

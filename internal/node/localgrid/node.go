@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meridian/internal/identity/topology"
-	"meridian/internal/node/memorypage"
 	"meridian/internal/protocol/grid"
 )
 
@@ -121,9 +120,6 @@ func (n *Node) launch() error {
 	if n.Running() {
 		return nil
 	}
-	if err := n.forget(); err != nil {
-		return err
-	}
 	output, err := os.OpenFile(n.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -173,9 +169,6 @@ func (n *Node) Stop() error {
 	return nil
 }
 
-// forget makes the end of a node's process that of the machine which it plays. So its next start is as after a power cut.
-func (n *Node) forget() error { return memorypage.Forget(string(n.folder)) }
-
 func (n *Node) end(s syscall.Signal) error {
 	n.Usage() // the peak is lost with the process
 	pid := n.PID()
@@ -187,7 +180,7 @@ func (n *Node) end(s syscall.Signal) error {
 			return fmt.Errorf("process %d has not ended %v after the signal %q", pid, stopTimeout, s)
 		}
 	}
-	return n.forget()
+	return nil
 }
 
 // Pause freezes the node's process, whose connections stay open. The signal wakes one thread, which then stops the

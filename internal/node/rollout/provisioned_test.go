@@ -27,7 +27,6 @@ import (
 	"meridian/internal/identity/pki"
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/localgrid/gridtest"
-	"meridian/internal/node/memorypage"
 	"meridian/internal/node/program"
 	"meridian/internal/node/provision"
 	"meridian/internal/protocol/control"
@@ -91,15 +90,12 @@ func (s *site) startIn(id grid.NodeID, folder string) {
 		if node.Wait(); s.Failed() {
 			s.Logf("node %v:\n%s", id, &log)
 		}
-		memorypage.Forget(folder)
 	})
 }
 
-// kill is a power cut of a node's machine.
 func (s *site) kill(id grid.NodeID) {
 	s.processes[id].Process.Kill()
 	s.processes[id].Wait()
-	s.must(memorypage.Forget(s.processes[id].Args[2]))
 }
 
 func (s *site) awaitHealthy() {

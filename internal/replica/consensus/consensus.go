@@ -33,7 +33,7 @@ type Config struct {
 	Vital    bool // other groups' calls wait for it, however little it has to do: see silence.go
 
 	Log    *wal.Log
-	Memory Memory // of the node that last had this log on this machine, if any
+	Memory Memory // of the node that last had this log in this process, if any
 	World  world.World
 	Lane   world.Lane // on which all methods of the Node are called
 	Disk   world.Lane // for flushes
@@ -49,8 +49,6 @@ type Config struct {
 	Hashed func(from int, h StateHash)
 	// Running, if set, reports whether the state machine is at work on an entry, so that its hash will be the next.
 	Running func(index uint64) bool
-	// Remember, if set, is given each change to the Memory, before any peer can rely on that. It must not call the node.
-	Remember func(Memory)
 	// Failed is called when the log can't be written or read, or with ErrUnseated.
 	Failed func(error)
 	Event  func(name string)
@@ -90,13 +88,11 @@ type Node struct {
 	awaited      uint64 // see AwaitCommit
 	acknowledged uint64 // the last index of the last flush
 
-	flushing   bool
-	flushedAt  time.Duration // when the last flush began
-	flushTime  time.Duration // smoothed
-	lastFlush  time.Duration // how long the last took
-	flushed    wal.Mark      // the log's, when that ended
-	remembered Memory        // as Remember last had it
-	waiting    []*pb.Message // to be delivered once all that is now in the log's view is on disk
+	flushing  bool
+	flushedAt time.Duration // when the last flush began
+	flushTime time.Duration // smoothed
+	lastFlush time.Duration // how long the last took
+	waiting   []*pb.Message // to be delivered once all that is now in the log's view is on disk
 }
 
 // A peer is another replica as we last heard of it.
@@ -170,7 +166,6 @@ func New(c Config) (*Node, error) {
 	n.vote.ledAt = c.World.Elapsed()
 	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*c.Limits.RankGap.Get()
 	n.Distrust()
-	n.remember()
 	return n, nil
 }
 
@@ -408,8 +403,7 @@ func (n *Node) flush() bool {
 			n.flushing, n.trust.healing = false, n.trust.healing && !heals
 			n.lastFlush = n.World.Elapsed() - n.flushedAt
 			n.flushTime += (n.lastFlush - n.flushTime) / 8
-			n.acknowledged, n.flushed = span.Entry, n.Log.Mark()
-			n.remember()
+			n.acknowledged = span.Entry
 			n.deliver(responses)
 			n.admit()
 			n.Changed()

@@ -43,7 +43,6 @@ func (n *Node) envelop(to int, m *pb.Message) envelope {
 	p := &n.peers[to]
 	n.tellVoteTime(m)
 	n.tellApplied(m)
-	n.remember()
 	e := envelope{lifeStatus: n.trust.lifeStatus, roster: n.roster, begun: n.hasBegun(), toLife: p.life, stable: n.Stable(), message: m}
 	if e.recovering {
 		e.seen = n.seen()

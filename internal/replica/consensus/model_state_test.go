@@ -156,7 +156,7 @@ type budget struct {
 	badDisks  uint8 // restarts with an old, empty or damaged disk
 	powerCuts uint8 // restarts of every replica
 	rebuilds  uint8 // losses of a state, by a replica that stays up
-	reopens   uint8 // of one replica, by a process or a machine that remembers its log
+	reopens   uint8 // of one replica, by a process that remembers its log
 	copies    uint8 // of one replica's folder, which runs beside the original: 0 or 1
 	foundings uint8 // of a disk that was lost
 	switches  uint8 // of builds, in which every replica is opened again by a program that is handed its memory

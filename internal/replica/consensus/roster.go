@@ -53,7 +53,6 @@ func (n *Node) hearRoster(from int, e *envelope) bool {
 	case n.unseated():
 		n.trust.ended = true
 		n.Event("unseated")
-		n.remember()
 		n.Failed(ErrUnseated)
 	case e.counts() && !n.roster[from].Admits(e.incarnation):
 		n.transmit(from, nil) // which tells it

@@ -25,7 +25,6 @@ type process struct {
 	*Node
 	life    *simworld.Life
 	disk    *vfs.MemFS
-	page    Memory
 	failure error
 	cutOff  bool
 }
@@ -82,12 +81,12 @@ func (p *process) copyDisk() *vfs.MemFS { return p.disk.CrashClone(vfs.CrashClon
 func (g trio) start(index uint16, disk *vfs.MemFS, memory Memory) *process {
 	self, log := grid.NodeID{Index: index}, g.openLog(disk)
 	g.Cleanup(func() { log.Close() })
-	p := &process{life: g.universe.NewLife(self, &simworld.Hardware{}), disk: disk, page: memory}
+	p := &process{life: g.universe.NewLife(self, &simworld.Hardware{}), disk: disk}
 	var err error
 	p.Node, err = New(Config{
 		Self: self, Replicas: 3, OldDisks: 1, Limits: &limits.Default().Consensus, Log: log, World: link{p.life, p}, Memory: memory,
 		Lane: p.life.NewLane("control", world.Brief), Disk: p.life.NewLane("log", world.Sync), Changed: p.settle, Event: func(string) {},
-		Remember: func(m Memory) { p.page = DecodeMemory(m.Encode()) }, Failed: func(err error) { p.failure = err },
+		Failed: func(err error) { p.failure = err },
 	})
 	g.must(err)
 	var tick func()
@@ -99,6 +98,12 @@ func (g trio) start(index uint16, disk *vfs.MemFS, memory Memory) *process {
 	p.Lane.Do(tick)
 	p.life.Listen(p)
 	return p
+}
+
+// reopen closes a replica and opens it again, as a process does that hands its memory to the next build.
+func (g trio) reopen(p *process) *process {
+	p.life.End()
+	return g.start(p.Self.Index, p.copyDisk(), DecodeMemory(p.Memory().Encode()))
 }
 
 func (g trio) pass() {
@@ -138,7 +143,7 @@ func (g trio) commits(processes ...*process) bool {
 
 // L4012.
 func TestOnlyOneCopyOfAReplicaCounts(t *testing.T) {
-	for _, name := range []string{"the leader stays up", "the leader's process is killed", "the leader loses power", "the original's process is killed"} {
+	for _, name := range []string{"the leader stays up", "the leader is opened again", "the leader loses power", "the original is opened again"} {
 		t.Run(name, func(t *testing.T) {
 			g, a, b, c := newTrio(t)
 			b.cutOff = true
@@ -147,24 +152,22 @@ func TestOnlyOneCopyOfAReplicaCounts(t *testing.T) {
 				t.Fatal("the copy is not admitted")
 			}
 			switch name {
-			case "the leader's process is killed":
-				a.life.End()
-				a = g.start(a.Self.Index, a.copyDisk(), a.page)
+			case "the leader is opened again":
+				a = g.reopen(a)
 			case "the leader loses power":
 				a.life.End()
 				a = g.start(a.Self.Index, a.copyDisk(), Memory{})
 			}
 			g.pass()
 			twin.cutOff, c.cutOff, b.cutOff = true, true, false
-			if b.life.Listen(b); name == "the original's process is killed" {
-				b.life.End()
-				b = g.start(b.Self.Index, b.copyDisk(), b.page)
+			if b.life.Listen(b); name == "the original is opened again" {
+				b = g.reopen(b)
 			}
 			if g.commits(a, b) {
 				t.Error("the original has helped to commit an entry")
 			}
-			if !errors.Is(b.failure, ErrUnseated) || b.page != (Memory{}) {
-				t.Errorf("the original has stopped with %v, and left %+v", b.failure, b.page)
+			if !errors.Is(b.failure, ErrUnseated) || b.Memory() != (Memory{}) {
+				t.Errorf("the original has stopped with %v, and left %+v", b.failure, b.Memory())
 			}
 			a.cutOff, b.cutOff, twin.cutOff, c.cutOff = true, true, false, false
 			if twin.life.Listen(twin); !g.commits(c, twin) {
@@ -251,59 +254,15 @@ func TestOneDiskThatIsFoundedAgainCatchesUp(t *testing.T) {
 	}
 }
 
-// S4104.
-func TestAKilledProcessCountsAgainOnlyWithItsPageAndItsLog(t *testing.T) {
-	for _, name := range []string{"both", "no page", "an old log"} {
-		t.Run(name, func(t *testing.T) {
-			g, a, b, c := newTrio(t)
-			old := b.copyDisk()
-			if c.life.End(); !g.commits(a, b) {
-				t.Fatal("a majority commits nothing")
-			}
-			a.life.End()
-			b.life.End()
-			disk, page := b.copyDisk(), b.page
-			switch name {
-			case "no page":
-				page = Memory{}
-			case "an old log":
-				disk = old
-			}
-			a, b = g.start(a.Self.Index, a.copyDisk(), a.page), g.start(b.Self.Index, disk, page)
-			if commits := g.commits(a, b); commits != (name == "both") {
-				t.Errorf("two of three commit: %t", commits)
-			}
-		})
-	}
-}
-
-// Whenever a process is killed, its page must have all that it has told anyone.
-func TestThePageIsNeverBehindAMessage(t *testing.T) {
-	g, a, b, c := newTrio(t)
-	checked := 0
-	g.universe.Tap = func(from, _ grid.NodeID, frame []byte) {
-		if e, err := decodeEnvelope(frame[1:]); err == nil && from == b.Self {
-			log := g.openLog(b.copyDisk())
-			defer log.Close()
-			if checked++; !log.Resume(b.page.log) || log.State().Term != b.Term() || log.State().Vote != b.Log.State().Vote || b.page.roster != e.roster {
-				t.Fatalf("it sends %+v, and would come back with %+v and %+v", e, log.State(), b.page)
-			}
-		}
-	}
-	a.life.End()
-	a = g.start(a.Self.Index, a.copyDisk(), Memory{})
-	if !g.commits(a, b, c) || checked == 0 {
-		t.Fatalf("nothing is committed, with %d messages", checked)
-	}
-}
-
 // The release before rosters hands over only a mark, and must be able to read the mark in ours.
 func TestAMemoryCrossesBuilds(t *testing.T) {
 	_, a, _, _ := newTrio(t)
-	if got := DecodeMemory(a.page.log.Encode()); got != (Memory{log: a.page.log}) || got == (Memory{}) {
+	a.life.End()
+	memory := a.Memory()
+	if got := DecodeMemory(memory.log.Encode()); got != (Memory{log: memory.log}) || got == (Memory{}) {
 		t.Errorf("a mark alone is taken for %+v", got)
 	}
-	if mark, _ := wal.DecodeMark(a.page.Encode()); mark != a.page.log {
+	if mark, _ := wal.DecodeMark(memory.Encode()); mark != memory.log {
 		t.Errorf("a memory has the mark %+v", mark)
 	}
 }

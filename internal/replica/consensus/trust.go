@@ -38,10 +38,6 @@ import (
 // its own vote at once. So it is like a replica that has lost its state and stayed up. A process that starts the next build in
 // its own place hands that memory on, so a whole group can switch at once without that looking like a power cut.
 //
-// The machine's own memory doesn't roll back either, and outlasts a process. So the owner may keep a copy there, which is
-// brought up to date before each message (memory.go). A process that was killed or stopped is then like one that closed its
-// replica. It may have been killed in a flush, so its log may have one more frame, of which it had told nobody. A power cut ends that memory.
-//
 // Enough, for a fence and for an election alike, is one of these:
 //
 //   - A majority that is steady. This assumes nothing of any disk.

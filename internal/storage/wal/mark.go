@@ -6,14 +6,14 @@ import (
 	"meridian/internal/protocol/wire"
 )
 
-// A Mark is what a process or its machine remembers of a log. Unlike all that is on the disk, it can't be rolled back.
+// A Mark is what a process remembers of a log that it closes. Unlike all that is on the disk, it can't be rolled back.
 // The zero Mark matches no log.
 type Mark struct {
 	frame      header // the last that is durable
 	term, vote uint64 // flushed or not
 }
 
-// Mark must be called before Close, while no flush is under way. After a flush has failed nobody knows what the
+// Mark must be called before Close, once no lane is using the log. After a flush has failed nobody knows what the
 // disk holds, so the result is then zero.
 func (l *Log) Mark() Mark {
 	if l.disk.failure != nil {
@@ -22,19 +22,10 @@ func (l *Log) Mark() Mark {
 	return Mark{l.disk.last, l.state.Term, l.state.Vote}
 }
 
-// WithVote returns the mark of the same frame, with a later term and vote.
-func (m Mark) WithVote(s State) Mark { return Mark{m.frame, s.Term, s.Vote} }
-
-// leadsTo reports whether a frame is the marked one, or may be that of a flush which was under way.
-func (m Mark) leadsTo(last header) bool {
-	next := last.Number == m.frame.Number+1 && last.Previous == m.frame.Number && last.Link == m.frame.Seal
-	return last == m.frame || next && (last.Term < m.term || last.Term == m.term && (last.Vote == 0 || last.Vote == m.vote))
-}
-
-// Resume reports whether a log that has just been opened is whole, and ends with the same frame as when it was marked, or with the next.
+// Resume reports whether a log that has just been opened is whole, and ends with the same frame as when it was marked.
 // If so, it takes back the term and vote that it had then, so that it lacks only entries that were never flushed.
 func (l *Log) Resume(m Mark) bool {
-	if m == (Mark{}) || !m.leadsTo(l.disk.last) || l.damaged || l.superseded != "" {
+	if m == (Mark{}) || m.frame != l.disk.last || l.damaged || l.superseded != "" {
 		return false
 	}
 	state := l.state

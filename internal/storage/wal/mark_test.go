@@ -48,24 +48,3 @@ func TestALogWhoseFlushHasFailedLeavesNoMark(t *testing.T) {
 		t.Fatalf("the mark is %+v", l.Mark())
 	}
 }
-
-// A process that is killed in a flush has not marked its frame, and has told nobody of it.
-func TestALogIsResumedAfterAFlushThatWasUnderWay(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	l := openSmall(t, fs)
-	extend(t, l, 3)
-	l.SetState(State{Term: 20, Vote: 3})
-	mark := l.Mark()
-	must(t, l.Pending().Flush())
-	if !openSmall(t, crash(fs)).Resume(mark) {
-		t.Error("a log with one more frame is not resumed")
-	}
-	if openSmall(t, crash(fs)).Resume(mark.WithVote(State{Term: 20, Vote: 2})) {
-		t.Error("a log with another vote is resumed")
-	}
-	l.Append([]Entry{entry(l.Last()+1, 10)})
-	must(t, l.Pending().Flush())
-	if openSmall(t, crash(fs)).Resume(mark) {
-		t.Error("a log with two more frames is resumed")
-	}
-}

@@ -8,45 +8,41 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 )
 
-// S4104.
-func TestRestartedProcessesServeBesideADeadMachine(t *testing.T) {
+// L5360. Two replicas that were stopped together come back on the folders from which their group has since moved.
+func TestFoldersThatAGroupHasLeftMakeNoMajority(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	reach, nodes := u.provisionOnLoopback(3)
 	u.run("deploy examples/counter --address visits%s", reach)
 	u.prints("call visits add 1"+reach, "1")
-	u.kill(nodes["0-2"])
-	restart := func(end func(*exec.Cmd), names ...string) {
+	names := []string{"0-0", "0-1", "0-2"}
+	stopAll := func() {
 		for _, name := range names {
-			end(nodes[name])
-		}
-		for _, name := range names {
-			nodes[name] = u.startNode("host/nodes/" + name)
+			u.kill(nodes[name])
 		}
 	}
-	restart(u.killProcess, "0-0", "0-1")
+	stopAll()
+	for _, name := range names {
+		u.must(os.CopyFS(filepath.Join(u.home, "moved", name), os.DirFS(filepath.Join(u.home, "host/nodes", name))))
+		nodes[name] = u.startNode("moved/" + name)
+	}
 	u.prints("call visits add 1"+reach, "2")
 
-	folder, old := filepath.Join(u.home, "host/nodes/0-1"), filepath.Join(u.home, "old")
-	restart(func(node *exec.Cmd) {
-		u.must(node.Process.Signal(syscall.SIGTERM))
-		u.must(node.Wait())
-		u.must(os.CopyFS(old, os.DirFS(folder)))
-	}, "0-1")
+	stopAll()
+	u.startNode("host/nodes/0-0")
+	u.startNode("host/nodes/0-1")
+	u.waitUntil("the two say that they wait", func() bool {
+		if said, _, err := u.try(nil, "call visits get --timeout 2s"+reach); err == nil {
+			t.Fatalf("2 was confirmed, and the old folders say %s", said)
+		}
+		out, errors, _ := u.try(nil, "status 0"+reach)
+		return strings.Contains(out+errors, "a disk may be old")
+	})
+	u.startNode("moved/0-2")
 	u.prints("call visits add 1"+reach, "3")
-
-	restart(func(node *exec.Cmd) {
-		u.killProcess(node)
-		u.must(os.RemoveAll(folder))
-		u.must(os.Rename(old, folder))
-	}, "0-1")
-	u.awaitAdvice("status 0"+reach, "a disk may be old")
-	u.startNode("host/nodes/0-2")
-	u.prints("call visits add 1"+reach, "4")
 }
 
 // L4012.
@@ -56,7 +52,7 @@ func TestACopyOfAFolderEndsTheLifeOfItsOriginal(t *testing.T) {
 	reach, nodes := u.provisionOnLoopback(3)
 	u.run("deploy examples/counter --address visits%s", reach)
 	u.prints("call visits add 1"+reach, "1")
-	u.killProcess(nodes["0-1"])
+	u.kill(nodes["0-1"])
 	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "host/nodes/0-1"))))
 	start := func(folder string, flags ...string) *exec.Cmd {
 		admin := drawLoopback() + ":9000"
@@ -71,8 +67,8 @@ func TestACopyOfAFolderEndsTheLifeOfItsOriginal(t *testing.T) {
 	u.cutOff(true, original)
 	twin := start("copy", "--listen", drawLoopback()+":8100")
 
-	u.killProcess(twin)
-	u.killProcess(nodes["0-2"])
+	u.kill(twin)
+	u.kill(nodes["0-2"])
 	u.cutOff(false, original)
 	u.awaitAdvice("status 0"+reach, "a disk may be old")
 	if said, _, err := u.try(nil, "call visits get --timeout 2s"+reach); err == nil {

@@ -21,7 +21,6 @@ import (
 	"meridian/internal/identity/topology"
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
-	"meridian/internal/node/memorypage"
 	"meridian/internal/node/provision"
 )
 
@@ -61,37 +60,14 @@ func (u user) startNode(path string, flags ...string) *exec.Cmd {
 	u.Cleanup(func() {
 		node.Process.Kill()
 		node.Wait()
-		forgetPages(node)
 	})
 	return node
 }
 
-// kill is a power cut of a node's machine. It returns when the process has gone, and its ports are free.
+// kill returns when a node's process has gone, and its ports are free.
 func (u user) kill(node *exec.Cmd) {
-	u.killProcess(node)
-	u.must(forgetPages(node))
-}
-
-// killProcess leaves the machine's memory as it is.
-func (u user) killProcess(node *exec.Cmd) {
 	u.must(node.Process.Kill())
 	_ = node.Wait()
-}
-
-// forgetPages removes what a node has left in the machine's memory, for its folder or for a home on its volume.
-func forgetPages(node *exec.Cmd) error {
-	folders, _ := filepath.Glob(filepath.Join(node.Dir, "volumes", filepath.Base(node.Args[2]), "*"))
-	if folder := node.Args[2]; filepath.IsAbs(folder) {
-		folders = append(folders, folder)
-	} else {
-		folders = append(folders, filepath.Join(node.Dir, folder))
-	}
-	for _, folder := range folders {
-		if err := memorypage.Forget(folder); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // writeScript writes a program. A child that another test started meanwhile would hold the file open, and it couldn't be run.

@@ -61,7 +61,6 @@ func (c containers) start(names ...string) {
 		c.Cleanup(func() {
 			node.Process.Kill()
 			node.Wait()
-			forgetPages(node)
 		})
 	}
 }

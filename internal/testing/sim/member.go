@@ -42,7 +42,6 @@ type member struct {
 	inheritsWrongly     bool           // a scenario has changed its own spaces, which the next build will notice
 
 	memory    replica.Memory // of its process
-	page      replica.Memory // the copy of that in its machine's memory
 	life      *simworld.Life // nil while it is down
 	replica   *replica.Replica
 	stop      atomic.Pointer[error] // what this life has passed to Stopped
@@ -94,7 +93,7 @@ func (m *member) config() replica.Config {
 		Self: m.id, Replicas: m.s.setup.sizeOf(m.id.Group), Sizes: m.s.knownSizes(), OldDisks: m.group.oldDisks,
 		Zone: m.s.setup.zoneOf(m.id), Preferred: m.s.setup.preferred(m.id),
 		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Lockstep: m.s.lockstep(), Dir: simdisk.Dir, Load: m.compile, Cached: m.cached, Log: m.logger(),
-		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory, Remember: func(memory replica.Memory) { m.page = memory },
+		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Upgrade: m.agent, Formats: m.installed.build.set(), Convert: m.convert, Reloads: m.s.setup.reloads && m.id.Index == 1,
 		AuditsDeltas: true,
 		Secret:       m.secret(),
@@ -204,7 +203,7 @@ func (m *member) awaitReady(life *simworld.Life) {
 // end ends the process. To be a crash, it must follow one of the disk.
 func (m *member) end() {
 	m.endLife()
-	m.memory, m.page, m.closedSound = replica.Memory{}, replica.Memory{}, false
+	m.memory, m.closedSound = replica.Memory{}, false
 }
 
 // endLife closes the replica, if it is open.
@@ -225,10 +224,7 @@ func (m *member) kill() {
 		m.disk.Kill()
 		m.s.hangUp(m.id)
 	}
-	page := m.page
-	if m.end(); m.s.setup.pages {
-		m.memory, m.page = page, page
-	}
+	m.end()
 }
 
 // cutPower is the death of the machine, which nobody hears of.

@@ -21,7 +21,6 @@ type setup struct {
 	swayed   bool                  // and it then gives other replies, and makes other calls
 	noClaims bool                  // no ballast grows beyond its reserve, as if each disk had filled just too soon for that
 	reloads  bool                  // one replica of each group is saved and loaded before every entry
-	pages    bool                  // a process that is killed leaves its memory to the next. Otherwise that is lost, as with a container
 	lockstep bool                  // see simulation.lockstep
 	refusals bool                  // gateways trust that no frame is repeated, as in a wide seed, and so pass on their groups' refusals
 	limits   func(*limits.Set)     // a scenario's changes to the defaults, on every node
@@ -110,7 +109,6 @@ func drawSetup(u *simworld.Universe) setup {
 	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
 	s.timeouts, s.eras = 0.5, 0.7
 	s.reloads = s.services%2 == 1
-	s.pages = s.services%4 >= 2
 	s.zoning = zoning{pick(r, 0, 3), pick(r, "", "a", "c")}
 	return s
 }

@@ -297,11 +297,6 @@ var mutants = []mutant{
 		"	if e.begun {",
 		"	if false {",
 	}}},
-	{"send-before-remembering", []edit{{
-		"internal/replica/consensus/messages.go",
-		"	n.remember()\n",
-		"",
-	}}},
 	{"leader-ignores-its-followers-commit", []edit{{
 		"internal/replica/consensus/commit.go",
 		"	if index > n.commit && index <= n.Log.Last() {",

@@ -28,7 +28,6 @@ var scenarios = map[string]scenario{
 	"count-both-copies-of-a-replica":           {"./internal/replica/consensus", "TestOnlyOneCopyOfAReplicaCounts"},
 	"seat-a-life-that-may-be-dead":             {"./internal/replica/consensus", "TestALateMessageOfADeadProcessUnseatsNobody"},
 	"trust-a-disk-that-is-founded-again":       {"./internal/replica/consensus", "TestDisksThatAreFoundedAgainMakeNoMajority"},
-	"send-before-remembering":                  {"./internal/replica/consensus", "TestThePageIsNeverBehindAMessage"},
 	"take-the-earliest-log-for-a-read-index":   {simPackage, "TestAFollowerThatIsBehindAnswersNoQuery"},
 	"query-a-frozen-service":                   {simPackage, "TestAFrozenSourceAnswersNoQuery"},
 	"show-a-tentative-state":                   {simPackage, "TestAQueryShowsNoEntryThatIsNotCommitted"},

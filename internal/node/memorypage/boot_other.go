@@ -1,7 +1,0 @@
-//go:build !linux
-
-package memorypage
-
-import "errors"
-
-func thisBoot() (boot, error) { return boot{}, errors.ErrUnsupported }
