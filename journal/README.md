@@ -161,7 +161,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 ### Leaders, recovery and clocks
 
 - [one-life-of-a-replica](one-life-of-a-replica.md): why a copied folder, or a disk that is founded again, doesn't count.
-- [restarts-that-keep-their-memory](restarts-that-keep-their-memory.md): how a restarted process shows that its disk is current.
+- [restarts-that-keep-their-memory](restarts-that-keep-their-memory.md): a page of memory by which a restarted process counted at once, and why it was undone.
 - [rules-of-time-and-recovery](rules-of-time-and-recovery.md): the mechanisms behind the promises on clocks, old disks and lost copies, on one page.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [runners-and-keepers](runners-and-keepers.md): three replicas run a busy group's entries and four take deltas, or a leader runs none. Both were built and rejected.

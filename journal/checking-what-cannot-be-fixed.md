@@ -1,6 +1,6 @@
 # Checking the arguments that no fix is possible
 
-A model that had written none of them read each. Of the fixes below, only [the page in memory](restarts-that-keep-their-memory.md) has been tried. [L18's page](bugs/L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-the-services-own-group) has its own verdict.
+A model that had written none of them read each. Of the fixes below, only [the page in memory](restarts-that-keep-their-memory.md) has been tried. It lost confirmed calls, and was undone. [L18's page](bugs/L18-deferred-reply-runs-out-in-an-outage.md#pauses-of-the-services-own-group) has its own verdict.
 
 | | what holds | what is left to try |
 |---|---|---|

@@ -14,7 +14,7 @@ Only the last was built. The others were compared by argument.
 | Put each life's name in its fence, in the log | The log is truncated, so checkpoints would need the names, and their format would change. |
 | **A roster in memory, which every message carries** | The leader orders the lives, by the entry with which it gives each its seat. The fence already makes sure that a majority has heard. Nothing is written, and no round is added. |
 
-`consensus/roster.go` has the rules. The name that a seat holds is an *incarnation*. It lasts through a rebuild, a reopening, a rollout and [a restart that keeps its memory](restarts-that-keep-their-memory.md), which a life's name does not.
+`consensus/roster.go` has the rules. The name that a seat holds is an *incarnation*. It lasts through a rebuild, a reopening and a rollout, which a life's name does not.
 
 The process that loses its seat closes its replica, logs why, and opens it again as a restarted one. So two copies that both reach their group take the seat in turn, until an operator stops one.
 To exit would not end that, since a supervisor starts a node again.

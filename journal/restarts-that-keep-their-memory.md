@@ -1,6 +1,8 @@
 # Restarts that keep their memory
 
-**The problem.** Every start of a process was [distrusted](recovery.md), though most follow a crash, a kill or a stop on a machine that stayed up. So six of seven replicas served nothing, and neither did a group of three with one dead
+**This was built and then undone,** because it lost confirmed calls. No release had it.
+
+**The problem.** Every start of a process is [distrusted](recovery.md), though most follow a crash, a kill or a stop on a machine that stayed up. So six of seven replicas serve nothing, and neither does a group of three with one dead
 replica and one restart ([S4104](bugs/S4104-restarted-processes-waited-for-a-dead-one.md)).
 
 ## Options
@@ -17,30 +19,35 @@ Only the last was built.
 | A parent process that keeps the memory | A supervisor stops both. |
 | **A page of shared memory, with the mark of the log's last frame** | A process that reopens its replica [already has that rule](damaged-copies.md#a-repair-is-no-restart), and the model already checks it. |
 
-The page is a file in `/dev/shm`, named for the node's folder. It holds the last durable frame's header, the term, the vote, and [the roster](one-life-of-a-replica.md). It is written when one of those changes, before any message leaves.
-A start counts at once only if the page is of this boot, folder, node and generation, and the log is whole and ends with that frame. One more frame is allowed, since a kill may come during a flush, of which nobody was told.
-Anything else is a restart as before: an old or empty disk, a copy in another place, a new container, a power cut.
+## What was built
 
-In the model such a restart is a reopening, and that of a whole group is a switch of builds. Both are searched with old disks. `TestThePageIsNeverBehindAMessage` holds the real code to the order of writes that this assumes.
+The page was a file in `/dev/shm`, named for the path of the node's folder and for its user. It held the last durable frame's header, the term, the vote, and [the roster](one-life-of-a-replica.md). It was written when one of those changed, before any message left.
+A start counted at once if the page was of this boot, folder, node and generation, and the log was whole and ended with that frame. One more frame was allowed, since a kill may come during a flush, of which nobody was told.
+A process emptied the page when it handed its memory to another build. A page was also dropped if the wall clock had been stepped, as after a snapshot of the machine's memory.
 
-## What I had missed at first
+It cost one write of about 300 bytes for each flush of the log: 3.2 µs on a crowded core. Six killed processes of seven then served without the seventh.
 
-- **A page can be out of date and still match.** The folder runs on another machine for a while, and the first machine's copy is started again. The roster covers that: the run in between was another incarnation, and took the seat.
-- **An earlier build doesn't keep the page current.** So a process empties the page when it hands its memory to another program.
-- **A snapshot may include the machine's memory.** With a running process in it, that was never tolerated. With a stopped one, the page would come back too. So a page is dropped if the wall clock has been stepped by over a second
-  against the time since the boot, as it is once such a machine has the right time again. That is a precaution and no proof.
+## How it failed
 
-## What it costs
+A page showed that a disk was as the last process *in that place* had left it. It couldn't show that the replica had not run anywhere else since.
+A group of three was stopped, ran for a while from copies of its folders, and was stopped again. Two replicas then started on their old folders, whose pages still matched. They elected a leader at once, and the counter read 1 after 10 had been confirmed ([L5360](bugs/L5360-pages-vouched-for-old-disks.md)).
 
-- One write of about 300 bytes to shared memory for each flush of the log. It took 3.2 µs on a crowded core (`BenchmarkWrite`).
-- With `--old-disks 1`, a majority must have restarted for the rule that needs no operator. A replica that kept its memory has not. So three of those, three that lost power and one dead replica now wait, and before they did not.
-- A page stays when its node is removed. The next replica that starts on that machine deletes those whose folders are gone.
+- **My wrong guess was that the roster covers this,** since the run in between takes the seats. That helps only if someone in the quorum has heard of the later seat. Replicas that were stopped together all have the old roster, and vouch for each other.
+- **The model didn't have the case.** I took such a restart for a reopening, which the model checks. But nothing else can run in a replica's place between its closing and its reopening there, and the model copies only one replica.
+- **Nor did the simulation.** It had one page for each replica, which every run of that replica brought up to date.
 
-## The tests' power cuts
+## Why it was undone
 
-Many tests cut the power by killing processes. A local grid's node plays a whole machine, so package `localgrid` removes its page whenever it ends or starts one, and so do the tests that start nodes themselves.
-The simulation's scenarios lose the page at a kill unless they ask for it. About half of its seeds keep it, also when the disk is then rolled back, wiped or damaged.
+To resolve links would end only the case of a second name for one folder. A page that is kept by grid, node and generation would be replaced by any later run on that machine, but not by one on another machine or in another container.
+So the loss would remain, and it is worse than the wait that the page saved. A restart is again distrusted, and S4104 is open. A process still hands its memory to the next build, since that memory is read once and ends with the process.
 
-## What is left
+## What is left to try
 
-After a real power cut with a dead machine, no replica can show that its disk is current. The group waits for `trust-disks`, as before.
+Neither has been built or modelled.
+
+| candidate | why it may be safe | what it leaves |
+|---|---|---|
+| Count a page only if a peer that has stayed up vouches for its seat | Pages could no longer vouch for each other. It must be shown that this peer would have heard of any later seat. | It doesn't help when all processes end together, which is S4104's own case. |
+| Give a page a short lease, which every distrusted start waits out | Any run elsewhere begins with a distrusted start, so the page has lapsed before that run counts. | It rests on the rates of clocks, also through a suspended machine. Every other start is slower by the lease, and only a quick restart gains. |
+
+After a real power cut with a dead machine, neither helps. No replica can then show that its disk is current, and the group waits for `trust-disks`.

@@ -53,6 +53,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
 - [L4012](L4012-two-copies-of-a-folder.md): two copies of one folder lost confirmed calls.
 - [L4013](L4013-a-second-init-served-a-stale-state.md): a second `--init` from a read-only folder made a group serve a stale state.
+- [L5360](L5360-pages-vouched-for-old-disks.md): pages in memory vouched for old disks, after their group had run from other folders.
 - [S4104](S4104-restarted-processes-waited-for-a-dead-one.md): six restarted processes of seven served nothing.
 - [L802](L802-disk-mounted-late.md): a replica whose disk was mounted after its start confirmed calls that the next start lost.
 - [L803](L803-install-loop-run-again.md): the install loop, run again, destroyed running replicas' logs.

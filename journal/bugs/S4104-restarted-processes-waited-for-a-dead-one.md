@@ -4,10 +4,9 @@
 
 **The cause.** No start could show that its disk was current, so each counted as a power cut.
 
-**The fix, and what it costs.** A page in the machine's memory vouches for the log that the last process left. See [restarts that keep their memory](../restarts-that-keep-their-memory.md).
-After a real power cut the group still waits for all its replicas or for an operator. Without that, old disks could lose confirmed calls.
+**Still open.** A fix let a page in the machine's memory vouch for the log that the last process had left. It lost confirmed calls ([L5360](L5360-pages-vouched-for-old-disks.md)), and was undone.
+[Restarts that keep their memory](../restarts-that-keep-their-memory.md) has that design, and the two that are left to try. Until then the group waits for all its replicas, or for `trust-disks`.
 
-**The tests.** `TestAKilledProcessCountsAgainOnlyWithItsPageAndItsLog` (`internal/replica/consensus`), `TestKilledProcessesServeWithoutTheirMinorityUnlessTheirDisksAreOld` (`internal/testing/sim`)
-and `TestRestartedProcessesServeBesideADeadMachine` (`internal/testing/e2e`).
+**The test.** `TestKilledProcessesServeWithoutTheirMinority` (`internal/testing/sim`) is expected to fail.
 
 **Found by** a model that tested recovery on real processes and had written none of the code.
