@@ -33,7 +33,7 @@ func TestFoldersThatAGroupHasLeftMakeNoMajority(t *testing.T) {
 
 	stopAll()
 	u.startNode("host/nodes/0-0")
-	u.startNode("host/nodes/0-1")
+	old := u.startNode("host/nodes/0-1")
 	u.waitUntil("the two say that they wait", func() bool {
 		if said, _, err := u.try(nil, "call visits get --timeout 2s"+reach); err == nil {
 			t.Fatalf("2 was confirmed, and the old folders say %s", said)
@@ -41,6 +41,8 @@ func TestFoldersThatAGroupHasLeftMakeNoMajority(t *testing.T) {
 		out, errors, _ := u.try(nil, "status 0"+reach)
 		return strings.Contains(out+errors, "a disk may be old")
 	})
+	u.kill(old) // only a majority of the current disks is sure to have the call
+	u.startNode("moved/0-1")
 	u.startNode("moved/0-2")
 	u.prints("call visits add 1"+reach, "3")
 }
