@@ -125,7 +125,6 @@ func TestTrustDisksDoesNotVouchForADiskThatStartsLater(t *testing.T) {
 
 // S4104. No disk is old, and no machine has lost power. But a process that starts can't show that.
 func TestKilledProcessesServeWithoutTheirMinority(t *testing.T) {
-	t.Parallel()
 	if knownbug.Open(t, "S4104", `six of seven have not answered`) {
 		return
 	}
