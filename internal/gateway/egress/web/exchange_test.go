@@ -199,7 +199,7 @@ func TestAPackedResponseToARequestWithASecretIsWithheld(t *testing.T) {
 func TestOnlyARequestThatComesInOnePieceAsksItsServerToHangUp(t *testing.T) {
 	client, base := serve(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Close) })
 	a := attempt(t, base)
-	a.AtMostOnce, a.Body = true, make([]byte, onePieceBytes+1)
+	a.AtMostOnce, a.Body = true, make([]byte, 8<<10+1)
 	if r := client.exchange(a); string(r.Body) != "false" {
 		t.Errorf("got %q, and the failure %q", r.Body, r.Failure)
 	}
@@ -207,6 +207,14 @@ func TestOnlyARequestThatComesInOnePieceAsksItsServerToHangUp(t *testing.T) {
 		if a.Target.Scheme, a.Body = "https", make([]byte, size); newRequest(a).Close {
 			t.Errorf("under TLS it asks, with a body of %d bytes", size)
 		}
+	}
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go io.Copy(io.Discard, theirs)
+	a.Target.Scheme = "http"
+	counted, request := &socket{Conn: ours}, newRequest(a)
+	if err := (&connection{Conn: counted}).write(request); err != nil || !request.Close || counted.writes.Load() != 1 {
+		t.Errorf("a request that asks (%t) has left in %d writes: %v", request.Close, counted.writes.Load(), err)
 	}
 }
 
