@@ -14,7 +14,7 @@ One that is paused, keeps to a rate, or has a dead destination held its part for
 | Start the mirror of a move with a rate near its copy's end | It changes the protocol, and does nothing for a pause. Not built. |
 | **Only moves that can get on share the credit** | Chosen. The longest wait went from 31 s to under 0.1 s for a paused order, and from 10 to 14 s to 0.9 s for a dead destination. |
 
-It costs disk. The backlog of a paused move now grows as fast as its service writes, so it reaches the bound of D29 sooner. Copies that keep to a rate, or run on a busy group, can each be 32 MiB behind.
+It costs disk. The backlog of a paused move now grows as fast as its service writes, so it reaches the bound of D29 sooner. Copies that keep to a rate, or run on a busy group, can each be 32 MiB behind, until all backlogs take 1/32 of their room. Without that bound, [moves were aborted](bugs/P5400-an-order-with-a-rate-filled-its-source.md).
 Moves that do get on still divide one credit, so among many heavy writers one is slowed before it has written 32 MiB.
 
 ## The rooms

@@ -177,3 +177,22 @@ func (g *bench) savedDeparture(move uint64) *layout.Departure {
 	g.host.departures.Save(&saved)
 	return saved.Departures[slices.IndexFunc(saved.Departures, func(d *layout.Departure) bool { return d.Move == move })]
 }
+
+func TestCopiesWithARateShareOneCreditBeforeTheirBacklogsFillTheDisks(t *testing.T) {
+	g := withWritersLeaving(t, a, b)
+	g.observations = &control.Observations{Reachable: []uint32{1}}
+	g.apply(machine.Inputs{}.Ack(1, g.host.env.Streams.Mark(1)))
+	for _, move := range []uint64{1, 2} {
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Pace{Pace: &control.Pace{Move: move, BytesPerSecond: 1}}}).Encode())
+	}
+	g.host.disk.Limit = g.host.disk.Written + 280<<20 // room for one credit, and not for two
+	for n := range uint64(40) {
+		g.clientOf(a, 1, n+2, nil)
+		g.clientOf(b, 1, n+2, nil)
+	}
+	for _, move := range []uint64{1, 2} {
+		if d := g.savedDeparture(move); d.GetMirror() == nil || !d.Slowed {
+			t.Errorf("move %d was not slowed in time", move)
+		}
+	}
+}

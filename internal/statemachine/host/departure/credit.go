@@ -33,30 +33,36 @@ func (d *Departure) isHeldUp(reachable []uint32) bool {
 
 // sharesCredit reports whether a move competes with the group's others for the time to send. One that is held up doesn't.
 // Nor does one whose copy keeps to a rate, until it has used a whole credit: that copy may take hours.
-func (e *End) sharesCredit(d *Departure, reachable []uint32) bool {
+// That holds only while the disks are roomy, since a service must be slowed long before fitBacklogs gives its move up.
+func (e *End) sharesCredit(d *Departure, reachable []uint32, roomy bool) bool {
 	if d.mirror == nil || d.isHeldUp(reachable) {
 		return false
 	}
-	return !d.throttled || d.State != movestate.Mirroring || d.mirror.backlog() >= e.firstCredit()
+	return !roomy || !d.throttled || d.State != movestate.Mirroring || d.mirror.backlog() >= e.firstCredit()
 }
+
+// roomyShare is how many times the backlogs fit in their room on disks that count as roomy.
+const roomyShare = 32
 
 // shareCredit keeps a group's backlogs so short that it can send them in seconds. The moves with long ones divide one
 // first credit among them. Those that can't send yet earn a part of what the group could have sent meanwhile.
 func (e *End) shareCredit(elapsed time.Duration, reachable []uint32) {
 	long, sharing := int64(0), int64(0)
+	stored, _ := e.storedBacklogs()
+	roomy := stored <= e.disk.Usage().Room()/roomyShare
 	for _, d := range e.mirroring {
-		if e.sharesCredit(d, reachable) {
+		if e.sharesCredit(d, reachable, roomy) {
 			sharing++
 		}
 	}
 	for _, d := range e.mirroring {
-		if e.sharesCredit(d, reachable) && d.mirror.backlog()*max(ownWindowShare, sharing) >= e.firstCredit() {
+		if e.sharesCredit(d, reachable, roomy) && d.mirror.backlog()*max(ownWindowShare, sharing) >= e.firstCredit() {
 			long++
 		}
 	}
 	for _, d := range e.mirroring {
 		parts := int64(1)
-		if long > 1 && e.sharesCredit(d, reachable) {
+		if long > 1 && e.sharesCredit(d, reachable, roomy) {
 			parts = long
 		}
 		if d.State == movestate.Mirroring {
@@ -166,18 +172,22 @@ func (d *Departure) earnedBy(sent int64) int64 {
 	return sent * 3 / 4
 }
 
+// storedBacklogs returns the bytes that all backlogs take on disk, and the move with the most.
+func (e *End) storedBacklogs() (stored int64, longest *Departure) {
+	for _, d := range e.mirroring {
+		if d.mirror != nil {
+			if stored += d.mirror.storedBytes; longest == nil || d.mirror.storedBytes > longest.mirror.storedBytes {
+				longest = d
+			}
+		}
+	}
+	return stored, longest
+}
+
 // fitBacklogs gives up the moves with the longest backlogs, until the disks have room for the rest.
 func (e *End) fitBacklogs() {
 	for {
-		var longest *Departure
-		stored := int64(0)
-		for _, d := range e.mirroring {
-			if d.mirror != nil {
-				if stored += d.mirror.storedBytes; longest == nil || d.mirror.storedBytes > longest.mirror.storedBytes {
-					longest = d
-				}
-			}
-		}
+		stored, longest := e.storedBacklogs()
 		if stored <= e.disk.Usage().Room() {
 			return
 		}
