@@ -227,7 +227,7 @@ type group struct {
 	largeRelief       float64 // the best of the large, hot moves that need it
 	urgentRelief      float64 // and of the small, urgent ones that leave it
 	hotOrdered        bool    // any hot move needs it
-	largeOrdered      bool    // a large move that is not staged needs it
+	largeOrdered      bool    // a large move that is not staged, and has no rate, needs it
 }
 
 // outranks reports whether a large copy has to make way for the group's other moves. One that names its rate does so only for a large one.
@@ -350,8 +350,8 @@ func claims(l *limits.Registry, jobs []Job) (groups []group) {
 			if int(id) >= len(groups) {
 				groups = append(groups, make([]group, int(id)+1-len(groups))...)
 			}
-			g, ordered := &groups[id], !j.Staged && !j.Halting && j.State != Settling
-			if g.largeOrdered = g.largeOrdered || ordered && classOf(l, j) == large; ordered && !j.Throttled {
+			if g := &groups[id]; !j.Staged && !j.Halting && j.State != Settling && !j.Throttled {
+				g.largeOrdered = g.largeOrdered || classOf(l, j) == large
 				if g.hotOrdered = g.hotOrdered || j.hot(); j.hot() && classOf(l, j) == large {
 					g.largeRelief = max(g.largeRelief, j.relief())
 				} else if j.hot() && j.Urgent && id == j.Source {

@@ -66,7 +66,7 @@ func TestRules(t *testing.T) {
 		"staging gives way to a large move":     {[]Job{staging, job(Waiting, 1, 4000*mib, 0)}, "[0] [1]"},
 		"but not to small ones that are idle":   {[]Job{staging, waiting}, "[] [1]"},
 		"small staged ones hold up no other":    {append(slices.Repeat([]Job{{State: Copying, Destination: 1, Bytes: 29 * mib, Staged: true, Throttled: true}}, 4), job(Waiting, 2, 29*mib, 0)), "[] [4]"},
-		"a rate does not put a move behind one": {[]Job{staging, {Destination: 1, Bytes: 4000 * mib, Throttled: true}}, "[0] [1]"},
+		"a rate does not put a move behind one": {[]Job{staging, {Destination: 1, Bytes: 4000 * mib, Throttled: true}}, "[] [1]"},
 		"a staged move is finished at once":     {[]Job{job(Finishing, 1, 4000*mib, 0), {Destination: 1, Bytes: 4000 * mib, Precopied: true}}, "[] [1]"},
 	} {
 		if got := fmt.Sprint(decide(l, c.jobs)); got != c.want {
