@@ -417,6 +417,11 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4318](P4318-finishing-many-staged-moves-was-slow.md): finishing many staged moves was slower than not staging them.
 - [P4319](P4319-a-small-order-waited-behind-a-slow-one.md): a small order waited behind one with a low rate.
 - [P4320](P4320-a-staging-order-cancelled-a-later-orders-move.md): cancelling a staging order aborted a later order's move.
+- [P5400](P5400-an-order-with-a-rate-filled-its-source.md): an order with a rate filled its source, and its moves were aborted.
+- [P5401](P5401-a-way-back-dropped-a-large-staged-copy.md): `move --back` dropped a large staged copy as tiny.
+- [P5402](P5402-staging-waited-behind-a-move-with-a-rate.md): staging waited behind a move with a low rate.
+- [P5403](P5403-cancel-said-that-a-running-move-had-ended.md): `cancel --order` said that a running move had ended.
+- [P5404](P5404-an-unmeasured-order-keeps-tiny-copies.md): an order whose sizes were not measured finishes many tiny staged moves slowly.
 - [S4112](S4112-a-dead-destination-stalled-the-sources-services.md): a dead destination stalled the source's services.
 - [S4113](S4113-a-paused-order-stalled-its-services.md): a paused order stalled its services.
 - [S4114](S4114-a-paused-staged-copy-hung-a-drain.md): a paused staged copy made a drain wait for good.

@@ -253,7 +253,10 @@ func (d *draft) addWayBack(order uint64) error {
 		case v.Phase == apiv1.Phase_PHASE_DONE && s.Epoch != v.Receipt.Epoch && !s.Deleted:
 			d.refuse(v.Address, conflict("%q has moved again since, to group %d", v.Address, s.Owner))
 		default:
-			d.sizes[s.Id] = &request.Size{Bytes: v.Bytes}
+			// The size is old. It will do for an estimate, but must not get a staged copy dropped as tiny.
+			if now := d.r.moves.Of(s.Id).GetView(); !now.GetStaged() || now.Destination != v.Source {
+				d.sizes[s.Id] = &request.Size{Bytes: v.Bytes}
+			}
 			d.add(v.Address, v.Source)
 		}
 	}

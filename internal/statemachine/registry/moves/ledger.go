@@ -190,6 +190,7 @@ func (l *ledger) kept(ids []uint64) (moves []*record.Move) {
 
 // Choose returns the moves that a request names, and a refusal for each that is unknown.
 // A move belongs to one order at a time, so the order that staged it no longer names it once another has finished it.
+// Such a move gets a refusal too, while it is under way.
 func (l *ledger) Choose(ids []uint64, order uint64) (moves []*record.Move, refusals []*apiv1.Refusal, err error) {
 	switch {
 	case l.limits.MaxBatch.Exceeded(len(ids)):
@@ -198,6 +199,11 @@ func (l *ledger) Choose(ids []uint64, order uint64) (moves []*record.Move, refus
 		return nil, nil, request.Refuse(request.Response_INVALID, "name either moves or an order")
 	case order != 0:
 		_, moves, err = l.OfOrder(order)
+		for _, m := range moves {
+			if v := m.View; v.Order != order && !v.Phase.Ended() {
+				refusals = append(refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: fmt.Sprintf("order %d only staged move %d, and order %d has it now", order, v.Id, v.Order)})
+			}
+		}
 		moves = slices.DeleteFunc(moves, func(m *record.Move) bool { return m.View.Order != order })
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
