@@ -9,3 +9,5 @@
 **The fix.** A move whose destination is silent has no part in the shared credit. Until it sends, it has credit for each entry. Its stream may be idle then, so silence is also told by the groups that the leader has lately heard. See [the decision](../moves-that-send-nothing.md).
 
 **The test.** `TestAMoveThatSendsNothingSlowsNobody`, in `host`.
+
+**A part is open,** since the fix of [P5400](P5400-an-order-with-a-rate-filled-its-source.md). Once the backlogs take 1/32 of their room, a silent destination spares no service while the stream to it is idle. The source would have to know for how long it has been silent. `TestASilentDestinationSlowsNobodyOnSmallDisks`, in `host`, is expected to fail.

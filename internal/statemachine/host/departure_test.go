@@ -14,6 +14,7 @@ import (
 	"meridian/internal/statemachine/layout"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
+	"meridian/internal/testing/knownbug"
 )
 
 // withWritersLeaving begins a move to group 1 of each service, whose calls write 1 MiB. The moves get as far as their mirrors.
@@ -187,6 +188,7 @@ func TestCopiesWithARateShareOneCreditBeforeTheirBacklogsFillTheDisks(t *testing
 	}
 	g.host.disk.Limit = g.host.disk.Written + 280<<20 // room for one credit, and not for two
 	for n := range uint64(40) {
+		g.observations = &control.Observations{Reachable: []uint32{1}[:n%2]} // the destination is often missed
 		g.clientOf(a, 1, n+2, nil)
 		g.clientOf(b, 1, n+2, nil)
 	}
@@ -194,5 +196,21 @@ func TestCopiesWithARateShareOneCreditBeforeTheirBacklogsFillTheDisks(t *testing
 		if d := g.savedDeparture(move); d.GetMirror() == nil || !d.Slowed {
 			t.Errorf("move %d was not slowed in time", move)
 		}
+	}
+}
+
+func TestASilentDestinationSlowsNobodyOnSmallDisks(t *testing.T) {
+	if knownbug.Open(t, "S4112", `the service was slowed`) {
+		return
+	}
+	g := withWritersLeaving(t, a, b)
+	g.apply(machine.Inputs{}.Ack(1, g.host.env.Streams.Mark(1)))
+	g.host.disk.Limit = g.host.disk.Written + 1<<30
+	for n := range uint64(24) {
+		g.clientOf(a, 1, n+2, nil)
+		g.clientOf(b, 1, n+2, nil)
+	}
+	if g.savedDeparture(1).Slowed {
+		t.Error("the service was slowed")
 	}
 }

@@ -27,15 +27,16 @@ func (e *End) firstCredit() int64 {
 
 // isHeldUp reports whether a move can send nothing, however little its service writes. Slowing the service would then gain nothing.
 // Before the copies are made the stream may be idle, so only the groups that have lately been heard tell of the destination's silence.
-func (d *Departure) isHeldUp(reachable []uint32) bool {
-	return d.isStalled() || d.State == movestate.Mirroring && (d.paused || !slices.Contains(reachable, uint32(d.Destination)))
+// They also miss a healthy destination now and then, and each miss forgives a service's debt. So that counts only while the disks are roomy.
+func (d *Departure) isHeldUp(reachable []uint32, roomy bool) bool {
+	return d.isStalled() || d.State == movestate.Mirroring && (d.paused || roomy && !slices.Contains(reachable, uint32(d.Destination)))
 }
 
 // sharesCredit reports whether a move competes with the group's others for the time to send. One that is held up doesn't.
 // Nor does one whose copy keeps to a rate, until it has used a whole credit: that copy may take hours.
 // That holds only while the disks are roomy, since a service must be slowed long before fitBacklogs gives its move up.
 func (e *End) sharesCredit(d *Departure, reachable []uint32, roomy bool) bool {
-	if d.mirror == nil || d.isHeldUp(reachable) {
+	if d.mirror == nil || d.isHeldUp(reachable, roomy) {
 		return false
 	}
 	return !roomy || !d.throttled || d.State != movestate.Mirroring || d.mirror.backlog() >= e.firstCredit()
@@ -66,7 +67,7 @@ func (e *End) shareCredit(elapsed time.Duration, reachable []uint32) {
 			parts = long
 		}
 		if d.State == movestate.Mirroring {
-			if d.isHeldUp(reachable) { // enough for the next entry
+			if d.isHeldUp(reachable, roomy) { // enough for the next entry
 				d.credit = max(d.credit, int64(e.limits.WindowBytes.Get()))
 			}
 			e.becomesSlowed(d)
