@@ -169,13 +169,14 @@ func (n *Node) Stop() error {
 	return nil
 }
 
+// end waits only for the present process, since a rollout may start the next at once.
 func (n *Node) end(s syscall.Signal) error {
 	n.Usage() // the peak is lost with the process
 	pid := n.PID()
 	if err := errors.Join(n.signal(s), n.Resume()); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(stopTimeout); n.Running() || dying(pid); time.Sleep(exitPoll) {
+	for deadline := time.Now().Add(stopTimeout); pid != 0 && n.PID() == pid || dying(pid); time.Sleep(exitPoll) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("process %d has not ended %v after the signal %q", pid, stopTimeout, s)
 		}
