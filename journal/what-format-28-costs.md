@@ -22,7 +22,7 @@ Not measured here: queries, large orders, catch-ups on a busy grid, and new code
 
 ## What testing the fixes showed
 
-Seven models that had written none of the code each tried to break some fixes, for about half an hour. **Each found something that a fix had broken, or a way round it,** though the fixes' own tests and scripts had passed.
+Nine models that had written none of the code each tried to break some fixes, for 10 to 30 minutes. **Each found something that a fix had broken, or a way round it,** though the fixes' own tests and scripts had passed.
 The bugs from L5300 on are theirs. Most had one of two causes:
 
 - A fix bounded or refused something for everyone, to stop one misuse (P5421, P5382, S5380).

@@ -6,6 +6,7 @@
 
 **The cause.** An outcome's first call was exempt from its instance's bound, whatever its size.
 
-**The fix.** It is exempt only if it is no larger than the call that has ended. A larger one has the bound of an outcome's further calls. Outcomes that await a retry don't count against it, or they could keep each other waiting for ever. This changes an entry's effect, in format 28.
+**A fix was undone, so it is open.** That exempted a first call only if it was no larger than the one that had ended. It stopped partitions ([S5460](S5460-outcomes-kept-each-other-waiting.md)), which is worse.
+The next try must take outcomes that await a retry out of the account's total too, as `hasRoom` does, and count them by instance.
 
-**Tested by** `TestOutcomesWhoseFirstCallsAreLargerLeaveRoomForOtherInstances` in `host`.
+**The test,** `TestOutcomesWhoseFirstCallsAreLargerLeaveRoomForOtherInstances` in `host`, is expected to fail.

@@ -128,6 +128,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
 - [S802](S802-trust-disks-across-formats.md): `trust-disks` could not reach a group that had yet to switch.
 - [S823](S823-empty-disk-in-a-newer-group.md): an empty disk never caught up in a group that was added after a rollout.
+- [S5460](S5460-outcomes-kept-each-other-waiting.md): a partition's outcomes kept each other waiting.
 
 ## Disk space was used without being counted, or could not be freed
 
@@ -389,6 +390,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P5042](P5042-a-waiting-drain-undid-its-undoing.md): a `drain` that was still waiting closed its group again after `drain --undo`.
 - [S5041](S5041-up-met-the-foundings-of-a-killed-up.md): `up` met the foundings of a killed `up`.
 - [S4119](S4119-a-classes-import-could-not-be-run-again.md): a class's import could not be run again once an instance had changed.
+- [L5440](L5440-a-rerun-in-two-commands.md): going forward after an undo, in two commands, migrated twice.
+- [P5442](P5442-no-way-back-after-an-earlier-way-back.md): a class that once took a migration back can't go back by hash.
 
 ## Work was not charged at its real cost
 
@@ -672,6 +675,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P5343](P5343-an-export-stalled-healthy-groups.md): a class's export stalled healthy groups for a slow one, and failed.
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
 - [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
+- [L5441](L5441-a-revived-class-skips-a-lost-migration.md): a wholly revived class can still skip a lost migration.
 
 ## An error was taken for proof of its cause
 

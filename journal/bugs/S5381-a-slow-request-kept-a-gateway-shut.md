@@ -11,3 +11,6 @@
 **The cost.** The wait is 13 s and not 15, since the 5 s for the last calls now follow it. All that time `/readyz` says that the gateway is stopping, and it begins no new request to the outside. With only one gateway those wait for its next start: one that it began now might be cut short, and be `Lost`.
 
 **The test** is `TestAGatewayServesWhileItWaitsForItsRequests` (`e2e`, slow).
+
+**A further cost** (P5461, found by a model that attacked this fix). While the only gateway waits, it takes calls and leaves their requests to its next start. One with a timeout of 2 s was sent after 17 s, against 1.9 s at 409739d9.
+A request's timeout begins only when a gateway takes it. No test shows this.

@@ -36,8 +36,10 @@ func TestAChainOfOutcomesLeavesRoomForOtherInstances(t *testing.T) {
 	}
 }
 
-// P5423.
 func TestOutcomesWhoseFirstCallsAreLargerLeaveRoomForOtherInstances(t *testing.T) {
+	if knownbug.Open(t, "P5423", `no room`) {
+		return
+	}
 	g := newClassBench(t)
 	g.farIsUp = true
 	ask := func(h sandbox.Host, context int) error {

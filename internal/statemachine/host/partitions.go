@@ -64,16 +64,6 @@ func (t *handler) instanceHasRoom(more int) bool {
 		t.service.account.AllowsInstance(t.instance, t.staged().Sent.Charge()+t.timerBytes, more, t.message.Kind == sandbox.KindOutcome)
 }
 
-// instanceMayCall is instanceHasRoom for a call. An outcome's first takes the place of the one that has ended, unless it is larger.
-// Even then it is not held back by outcomes that await a retry: see retriesWeight.
-func (t *handler) instanceMayCall(bytes int32) bool {
-	a, more := &t.service.account, budgets.CallBytes+int(bytes)
-	if !t.scoped || t.retriesWeight() > 0 {
-		return t.instanceHasRoom(more)
-	}
-	return bytes <= t.endedBytes || a.AllowsInstance(t.instance, t.timerBytes-a.Held(budgets.Retries), more, true)
-}
-
 // namedTimers counts those that the handler's service or instance had when it began, and has not destroyed.
 func (t *handler) namedTimers() int {
 	switch {

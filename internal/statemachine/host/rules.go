@@ -99,7 +99,8 @@ func (t *handler) Call(address []byte, c *executor.Call) error {
 	case !w.ledger.DiskAllows(diskspace.Write):
 		w.env.Note("disk too full to call")
 		return errReadOnly
-	case !t.full(len(e.Calls), c.Body) && !t.keepsTooManyBodies(c) && w.hasRoom(s, c, e.Sent, t.retriesWeight()) && t.instanceMayCall(c.Bytes):
+	case !t.full(len(e.Calls), c.Body) && !t.keepsTooManyBodies(c) && w.hasRoom(s, c, e.Sent, t.retriesWeight()) &&
+		(t.retriesWeight() == 0 || t.instanceHasRoom(budgets.CallBytes+int(c.Bytes))): // an outcome's first call takes the place of the one that has ended
 		return nil
 	case w.tooBusy(&w.host.rows[to], c.Deadline):
 		w.countRefusal(to, control.Refused_BACKLOG)

@@ -117,15 +117,17 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 	return plan, r.vetGrowth(h, s, plan)
 }
 
-// vetRerun refuses to run one of a known module's migrations once more, while another leaves force. That other may have undone it,
-// and an instance that has slept through it would be migrated twice in a row.
+// vetRerun refuses to run one of a known module's migrations once more, while another leaves force, or has left it since the first
+// run. That other may have undone it, and an instance that has slept through it would be migrated twice in a row.
 func vetRerun(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) error {
 	plan, _ := h.Of(u.Module.Hash)
 	if u.Again == "" || plan.Has(migrationRun(u)) || plan.Repeated(grid.MigrationRun(u.Migration, "")) == 0 {
 		return nil
 	}
 	present, _ := h.Of(meantModule(s))
-	if leaving := slices.DeleteFunc(present, func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
+	all := migrations.Plan(h.Migrations)
+	since := all[slices.Index(all.Runs(), plan.Repeated(grid.MigrationRun(u.Migration, "")))+1:]
+	if leaving := slices.DeleteFunc(slices.Clone(present.Plus(since...)), func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
 		return conflict("nothing was changed, since this module would take %v out of force, and an instance that has not run that would run %q twice in a row. "+
 			"Upgrade to a new build that has all of these migrations", leaving, u.Migration)
 	}

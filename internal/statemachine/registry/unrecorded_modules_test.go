@@ -12,6 +12,7 @@ import (
 	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 )
 
 // classAfter takes steps such as "2A", which is the module 2 with the migration A. The module "code" is the first.
@@ -73,9 +74,37 @@ func TestUpgradesThatARevivalHasLostAreRepeatedInOrder(t *testing.T) {
 	}
 }
 
-// L5324.
+func TestALostMigrationThatCameWithNoNewCodeIsRepeated(t *testing.T) {
+	if knownbug.Open(t, "L5441", `a new build is accepted`) {
+		return
+	}
+	_, r, s := classAfter(t, "1", "1A")
+	revived := &record.Service{Id: s.Id, Revivals: 1, Module: s.Module, ModuleBeforeRevival: s.Module}
+	if r.vetUnrecorded(listedWith("1"), revived, &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash("2")}}) == nil {
+		t.Error("a new build is accepted")
+	}
+}
+
+func TestAModuleJustBeforeAKnownOneHasItsPlan(t *testing.T) {
+	if knownbug.Open(t, "P5442", `no record says`) {
+		return
+	}
+	_, r, s := classAfter(t, "1", "2A", "1", "3A", "4", "5")
+	told := listedWith("5", "A")
+	r.recallModules(told, s)
+	if err := r.vetUnrecorded(told, s, &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash("4")}}); err != nil {
+		t.Error(err)
+	}
+}
+
+// L5324 and L5440.
 func TestARerunMayNotTakeAnotherMigrationOutOfForce(t *testing.T) {
-	h, _, _ := classAfter(t, "2A", "3U")
+	t.Run("at once", func(t *testing.T) { expectNoRerun(t, "2A", "3U") })
+	t.Run("after going back", func(t *testing.T) { expectNoRerun(t, "2A", "3U", "2") })
+}
+
+func expectNoRerun(t *testing.T, steps ...string) {
+	h, _, _ := classAfter(t, steps...)
 	u := &apiv1.UpgradeRequest{Address: "cart#0", Module: &apiv1.Module{Code: []byte("2")}, Migration: "A", Again: "second"}
 	id, orders := h.begin(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: u}})
 	if len(orders) > 0 {
