@@ -127,7 +127,7 @@ func vetRerun(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) 
 	present, _ := h.Of(meantModule(s))
 	all := migrations.Plan(h.Migrations)
 	since := all[slices.Index(all.Runs(), plan.Repeated(grid.MigrationRun(u.Migration, "")))+1:]
-	if leaving := slices.DeleteFunc(slices.Clone(present.Plus(since...)), func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
+	if leaving := slices.DeleteFunc(present.Plus(since...), func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
 		return conflict("nothing was changed, since this module would take %v out of force, and an instance that has not run that would run %q twice in a row. "+
 			"Upgrade to a new build that has all of these migrations", leaving, u.Migration)
 	}
