@@ -7,13 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/wal"
+	"meridian/internal/testing/crashfs"
 )
 
 // L1461: each machine has a second whole log, as under a mount point.
 func TestAReplicaThatCountsHasSupersededItsOtherLog(t *testing.T) {
 	var others []Config
 	g := newTrioWith(t, func(cfg *Config) {
-		cfg.FS, cfg.Home = vfs.NewCrashableMem(), "home"
+		cfg.FS, cfg.Home = crashfs.New(), "home"
 		other := *cfg
 		other.Dir = "mount point"
 		if err := errors.Join(cfg.FS.MkdirAll(cfg.Home, 0o700), Format(other)); err != nil {
@@ -22,7 +23,7 @@ func TestAReplicaThatCountsHasSupersededItsOtherLog(t *testing.T) {
 		others = append(others, other)
 	})
 	countsAfterPowerCut := func(cfg Config) bool {
-		cfg.FS = vfs.Root(cfg.FS).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		cfg.FS = vfs.Root(cfg.FS).(*crashfs.FS).CrashClone(vfs.CrashCloneCfg{})
 		log, err := cfg.openLog(wal.Options{Home: cfg.Home})
 		if err != nil {
 			t.Fatal(err)

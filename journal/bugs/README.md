@@ -948,6 +948,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P2660](P2660-a-simulated-backup-read-the-real-clock.md): a simulated backup had a timeout on the real clock, so a seed ran in two ways.
 - [P2680](P2680-a-clock-a-little-behind-hid-a-calls-entry.md): a leader whose clock was a little behind left a slow call unexplained.
 - [P5204](P5204-a-kill-waited-for-the-next-process.md): the kill of a local node waited for its next process.
+- [P5205](P5205-a-power-cut-in-a-test-could-hang.md): a test that cuts the power could hang.
 
 ## Suspicions, and what became of each
 

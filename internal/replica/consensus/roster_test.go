@@ -12,6 +12,7 @@ import (
 	"meridian/internal/platform/world"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/storage/wal"
+	"meridian/internal/testing/crashfs"
 	"meridian/internal/testing/sim/simworld"
 )
 
@@ -24,7 +25,7 @@ type trio struct {
 type process struct {
 	*Node
 	life    *simworld.Life
-	disk    *vfs.MemFS
+	disk    *crashfs.FS
 	failure error
 	cutOff  bool
 }
@@ -68,17 +69,17 @@ func (g trio) openLog(disk vfs.FS) *wal.Log {
 	return log
 }
 
-func (g trio) foundedDisk() *vfs.MemFS {
-	disk := vfs.NewCrashableMem()
+func (g trio) foundedDisk() *crashfs.FS {
+	disk := crashfs.New()
 	log := g.openLog(disk)
 	g.must(errors.Join(Found(log, 1), log.Close()))
 	return disk
 }
 
-func (p *process) copyDisk() *vfs.MemFS { return p.disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (p *process) copyDisk() *crashfs.FS { return p.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 // start makes the process that hears all that is sent to a replica.
-func (g trio) start(index uint16, disk *vfs.MemFS, memory Memory) *process {
+func (g trio) start(index uint16, disk *crashfs.FS, memory Memory) *process {
 	self, log := grid.NodeID{Index: index}, g.openLog(disk)
 	g.Cleanup(func() { log.Close() })
 	p := &process{life: g.universe.NewLife(self, &simworld.Hardware{}), disk: disk}

@@ -18,6 +18,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/statemachine/stream"
 	"meridian/internal/storage/store"
+	"meridian/internal/testing/crashfs"
 )
 
 var pieceSeeds = flag.Uint64("pieces.seeds", 6, "how many seeds the test of pieces runs")
@@ -70,11 +71,11 @@ func playPieces(t *testing.T, seed uint64) {
 		_, err := m.Apply(Opened{})
 		check(err)
 	}
-	var disk *vfs.MemFS
+	var disk *crashfs.FS
 	var s *store.Store
 	var untilCrash atomic.Int64
-	var crashed atomic.Pointer[vfs.MemFS]
-	start := func(mem *vfs.MemFS) {
+	var crashed atomic.Pointer[crashfs.FS]
+	start := func(mem *crashfs.FS) {
 		var err error
 		disk = mem
 		s, err = store.Open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
@@ -85,7 +86,7 @@ func playPieces(t *testing.T, seed uint64) {
 		})), "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)})
 		check(err)
 	}
-	start(vfs.NewCrashableMem())
+	start(crashfs.New())
 	defer func() { s.Close() }()
 	sound := newStore(t)
 	first, second := load(sound), load(s)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 const benchValueBytes = 256
@@ -232,7 +234,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 // BenchmarkSimulated has the costs that matter to a simulation.
 func BenchmarkSimulated(b *testing.B) {
 	open := func() *Store {
-		s, err := Open(vfs.NewCrashableMem(), "store", Options{CacheBytes: 16 << 10, BlockCacheBytes: 256 << 10})
+		s, err := Open(crashfs.New(), "store", Options{CacheBytes: 16 << 10, BlockCacheBytes: 256 << 10})
 		must(b, err)
 		return s
 	}

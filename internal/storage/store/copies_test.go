@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/crashfs"
 )
 
 // fetch copies all of the source's space 1 into a space.
@@ -58,7 +59,7 @@ func TestADiscardedCopyCanBeFetchedAgain(t *testing.T) {
 }
 
 func TestAnOwnedSpaceIsNoCopyFromTheNextCheckpointOn(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	s := openSmall(t, fs)
 	fetch(t, s, 2, sourceStore(t))
 	read, err := s.Pin()

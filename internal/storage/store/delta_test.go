@@ -12,12 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // A twin applies the same writes as its peer, and cuts checkpoints at other entries.
 type twin struct {
 	*Store
-	fs    *vfs.MemFS
+	fs    *crashfs.FS
 	state map[SpaceID]map[string]string
 
 	diesAfter int // bytes of a delta, unless that is 0
@@ -29,7 +31,7 @@ var errDied = errors.New("the sender has died")
 const lastService, lastSpace = 4, 7
 
 func newTwin(t testing.TB) *twin {
-	w := &twin{fs: vfs.NewCrashableMem(), state: map[SpaceID]map[string]string{}}
+	w := &twin{fs: crashfs.New(), state: map[SpaceID]map[string]string{}}
 	for sp := SpaceID(1); sp <= lastSpace; sp++ {
 		w.state[sp] = map[string]string{}
 	}
@@ -299,7 +301,7 @@ func TestAPowerCutDuringAnInstallLeavesOneCheckpointOrTheOther(t *testing.T) {
 	old, found := behind.sum(t), map[Sum]int{}
 	must(t, behind.Close())
 
-	cuts := make(chan *vfs.MemFS, 1<<12) // Pebble writes on its own goroutines too
+	cuts := make(chan *crashfs.FS, 1<<12) // Pebble writes on its own goroutines too
 	behind.open(t, errorfs.Wrap(behind.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			cuts <- behind.fs.CrashClone(vfs.CrashCloneCfg{})

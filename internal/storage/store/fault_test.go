@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"meridian/internal/testing/crashfs"
 	"meridian/internal/testing/slow"
 )
 
@@ -88,7 +89,7 @@ func TestEveryFileOperationFails(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for target, reached := int32(1), true; reached; target++ {
 		var count atomic.Int32
-		mem := vfs.NewCrashableMem()
+		mem := crashfs.New()
 		saved, copied := scenario(errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
 			if count.Add(1) == target {
 				return errorfs.ErrInjected
@@ -124,7 +125,7 @@ func TestEveryFileOperationFails(t *testing.T) {
 
 // Each start replaces Pebble's manifest, and a crash may keep any of the directory's unsynced changes.
 func TestCrashDuringOpen(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	s := openSmall(t, whole)
 	writePairs(s, 1)
 	checkpoint(t, s, 1)
@@ -155,7 +156,7 @@ func TestRestoreResumesAfterCrash(t *testing.T) {
 	must(t, err)
 	pages := func(from []byte) (Page, error) { return snap.ReadPage(from, 4<<10) }
 
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	s := openSmall(t, fs)
 	s.Put(9, []byte("old"), nil)
 	checkpoint(t, s, 1)
@@ -279,7 +280,7 @@ func TestBadPagesAreRefused(t *testing.T) {
 // Whichever file rots, the store says so or gives right answers. The exception is the manifest's
 // last record, which looks like a crash before the last checkpoint.
 func TestDamageIsReported(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	s := openSmall(t, whole)
 	for index := uint64(1); index <= 4; index++ {
 		writePairs(s, index)

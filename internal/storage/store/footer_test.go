@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/sst"
+	"meridian/internal/testing/crashfs"
 )
 
 const footerBytes = 53
@@ -33,7 +34,7 @@ func TestAFlippedBitInATablesFormatIsReportedAsDamage(t *testing.T) {
 // A footer has no checksum. Each of its bits is noticed, by Pebble and by a repair, or changes nothing.
 func TestEveryBitOfACopysFooterCostsAtMostThatCopy(t *testing.T) {
 	t.Parallel()
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	s := layouts["by a compaction after a restart"](t, whole)
 	before := contentsOf(t, s)
 	files, _ := tablesOf(t, s)

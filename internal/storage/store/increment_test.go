@@ -13,12 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/crashfs"
 )
 
 // A replicaOfSource applies the same writes as its peers, and checkpoints at moments of its own.
 type replicaOfSource struct {
 	*Store
-	fs    *vfs.MemFS
+	fs    *crashfs.FS
 	saved uint64
 }
 
@@ -40,7 +41,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		}
 		var all [4]*replicaOfSource
 		for i := range all {
-			all[i] = &replicaOfSource{fs: vfs.NewCrashableMem()}
+			all[i] = &replicaOfSource{fs: crashfs.New()}
 			restart(all[i])
 		}
 		sources, destination := all[:3], all[3]

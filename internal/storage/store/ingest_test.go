@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 func TestARestoreChangesItsSenderOnlyWhereTheSendersAgree(t *testing.T) {
@@ -39,7 +41,7 @@ func TestARewoundRestoreKeepsNothingOfItsFirstSendersSpace(t *testing.T) {
 	second, err := other.Pin()
 	must(t, err)
 
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	in, err := openSmall(t, fs).Restore(ImageID{Pin: 1})
 	must(t, err)
 	for bytes.Compare(in.Progress().Next, appendDataKey(nil, 1, []byte("15"))) < 0 {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // BenchmarkCopy times what a destination does with 256 MiB: the first round, a round that changes one key in a hundred, and a scrub.
@@ -54,7 +56,7 @@ func BenchmarkCopy(b *testing.B) {
 }
 
 func TestACopyThatIsDroppedDoesNotKeepOthersFromLanding(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	s := openSmall(t, fs)
 	var ingests []*Ingest
 	for sp := range SpaceID(3) {

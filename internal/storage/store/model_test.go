@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // contents is what a store should hold.
@@ -33,7 +35,7 @@ func (v version) state() []byte { return bytes.Repeat([]byte{byte(v.index)}, int
 
 // A model drives a store and a few maps side by side.
 type model struct {
-	fs      *vfs.MemFS
+	fs      *crashfs.FS
 	options Options
 	store   *Store
 
@@ -250,7 +252,7 @@ func (m *model) crash(t *rapid.T) {
 func (m *model) transplant(t *rapid.T) {
 	snap, err := m.store.Pin()
 	must(t, err)
-	m.fs = vfs.NewCrashableMem()
+	m.fs = crashfs.New()
 	other, err := Open(m.fs, "replica/store", m.options)
 	must(t, err)
 	in, err := other.Restore(ImageID{Pin: 1})
@@ -263,7 +265,7 @@ func (m *model) transplant(t *rapid.T) {
 
 func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewCrashableMem(), holes: map[SpaceID][]Range{}, options: Options{
+		m := &model{fs: crashfs.New(), holes: map[SpaceID][]Range{}, options: Options{
 			CacheBytes:      rapid.SampledFrom([]int{1, 4 << 10, 32 << 10, 8 << 20}).Draw(t, "cache"),
 			BlockCacheBytes: 64 << 10,
 			IngestBytes:     8 << 10,

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // overlay unpacks a backup over a store that is closed.
@@ -20,8 +22,8 @@ func overlay(t *testing.T, fs, backup vfs.FS) {
 }
 
 // ownedWithAName returns a store whose space 2 is owned, and has got back the name that it had as a copy, and its last table.
-func ownedWithAName(t *testing.T) (fs *vfs.MemFS, table string) {
-	fs = vfs.NewCrashableMem()
+func ownedWithAName(t *testing.T) (fs *crashfs.FS, table string) {
+	fs = crashfs.New()
 	s := openSmall(t, fs)
 	fetch(t, s, 2, sourceStore(t))
 	must(t, s.Close())
@@ -65,7 +67,7 @@ func TestABackupOfAnotherBranchDoesNotMixWithTheStore(t *testing.T) {
 	}
 	for name, common := range map[string]int{"begun again": 0, "rolled back": 1} {
 		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewCrashableMem()
+			fs := crashfs.New()
 			for range common {
 				live(fs, 1, 3)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian/internal/storage/diskspace"
+	"meridian/internal/testing/crashfs"
 	"meridian/internal/testing/knownbug"
 )
 
@@ -198,7 +199,7 @@ func TestACheckpointThatCutsTablesIsAllOrNothing(t *testing.T) {
 	var mu sync.Mutex
 	var crashes []vfs.FS
 	var armed bool
-	whole, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	whole, rng := crashfs.New(), rand.New(rand.NewPCG(1, 1))
 	fs := &gauge{FS: errorfs.Wrap(whole, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -297,7 +298,7 @@ func TestACrashDuringAnIngestOfSeveralTablesIsHarmless(t *testing.T) {
 		}
 		var mu sync.Mutex
 		var crashes []vfs.FS
-		whole, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+		whole, rng := crashfs.New(), rand.New(rand.NewPCG(1, 1))
 		takeIn(errorfs.Wrap(whole, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 				mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian/internal/storage/durable"
+	"meridian/internal/testing/crashfs"
 )
 
 // In these tests spaces 1 and 5 are owned, 3 is the copy that is damaged, and 4 is another copy.
@@ -165,7 +166,7 @@ func TestDamageToACopyCostsOnlyThatCopy(t *testing.T) {
 	for name, layout := range layouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			whole, rng, tried, noticed := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), 0, 0
+			whole, rng, tried, noticed := crashfs.New(), rand.New(rand.NewPCG(1, 1)), 0, 0
 			s := layout(t, whole)
 			before := contentsOf(t, s)
 			files, _ := tablesOf(t, s)
@@ -226,7 +227,7 @@ func readEverything(s *Store) {
 
 func TestARepairLeavesDamageToAnOwnedSpaceToBeReported(t *testing.T) {
 	for name, layout := range layouts {
-		whole := vfs.NewCrashableMem()
+		whole := crashfs.New()
 		s := layout(t, whole)
 		s.Own(alsoArriving)
 		checkpoint(t, s, 4)
@@ -250,7 +251,7 @@ func TestARepairLeavesDamageToAnOwnedSpaceToBeReported(t *testing.T) {
 }
 
 func TestACrashDuringARepairIsHarmless(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	s := between(t, whole)
 	before := contentsOf(t, s)
 	files, _ := tablesOf(t, s)
@@ -277,7 +278,7 @@ func TestACrashDuringARepairIsHarmless(t *testing.T) {
 
 // Whenever the power goes, a repair must not take a space for a copy that the checkpoint on the disk owns.
 func TestASpaceThatACheckpointOwnsIsNeverListedAsACopy(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	must(t, between(t, whole).Close())
 	var mu sync.Mutex
 	var crashes []vfs.FS

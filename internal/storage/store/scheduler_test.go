@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // A stallingFS holds up each compaction as it creates its first table.
@@ -28,7 +30,7 @@ func (fs stallingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
-	mem := vfs.NewCrashableMem()
+	mem := crashfs.New()
 	before := stallingFS{mem, make(chan struct{}, 1), make(chan struct{})}
 	s, err := Open(before, "store", Options{})
 	must(t, err)

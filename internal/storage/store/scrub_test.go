@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 func scrubInSteps(s *Store, bytes, stepBytes int64) (steps int64) {
@@ -30,7 +32,7 @@ func TestAScrubTakesAsManyStepsWhateverTheTablesAre(t *testing.T) {
 
 func TestAScrubReadsEveryTableWhateverItsSteps(t *testing.T) {
 	for name, write := range layouts {
-		sound := vfs.NewCrashableMem()
+		sound := crashfs.New()
 		tables, _ := tablesOf(t, write(t, sound))
 		for _, path := range tables {
 			for _, bytes := range []int64{0, 2000, 30_000} {
@@ -45,7 +47,7 @@ func TestAScrubReadsEveryTableWhateverItsSteps(t *testing.T) {
 }
 
 func TestAScrubMissesNoneOfManyTables(t *testing.T) {
-	sound := vfs.NewCrashableMem()
+	sound := crashfs.New()
 	source, s := openSmall(t, vfs.NewMem()), openSmall(t, sound)
 	for n := range 3000 {
 		source.Set(1, fmt.Append(nil, n), bytes.Repeat([]byte(copyValue), 8))

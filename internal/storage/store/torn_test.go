@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // The simulation's power cuts leave an unsynced table empty. Here one keeps some of its blocks, whether a checkpoint or a compaction writes it.
@@ -24,7 +26,7 @@ func TestAPowerCutThatTearsATableIsHarmless(t *testing.T) {
 		saved     uint64
 		compacted bool
 	)
-	mem, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	mem, rng := crashfs.New(), rand.New(rand.NewPCG(1, 1))
 	options := smallOptions
 	options.Lockstep = func(uint64) uint64 { return 1 }
 	s, err := Open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {

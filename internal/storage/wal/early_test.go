@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // openEarly opens a log, and returns what an EarlyReader was given by at most so many calls.
@@ -25,7 +27,7 @@ func openEarly(t tester, fs vfs.FS, after uint64, calls int) (l *Log, taken []En
 }
 
 func TestAnEarlyReaderIsGivenTheLogUpToItsLastFileOrItsDamage(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	l := openSmall(t, fs)
 	extend(t, l, 30)
 	entries := look(t, l).entries

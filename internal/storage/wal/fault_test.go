@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/zeebo/xxh3"
+
+	"meridian/internal/testing/crashfs"
 )
 
 var smallOptions = Options{SegmentBytes: 1 << 10}
@@ -51,10 +53,10 @@ func rot(t *testing.T, fs vfs.FS, s slot) {
 	edit(t, fs, s.segment.name, func(data []byte) { data[s.offset+s.size-1] ^= 1 })
 }
 
-func crash(fs *vfs.MemFS) *vfs.MemFS { return fs.CrashClone(vfs.CrashCloneCfg{}) }
+func crash(fs *crashfs.FS) *crashfs.FS { return fs.CrashClone(vfs.CrashCloneCfg{}) }
 
 func TestDamageKeepsThePrefixUntilHealed(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	original := openSmall(t, whole)
 	extend(t, original, 20)
 	original.Truncate(6)
@@ -84,7 +86,7 @@ func TestDamageKeepsThePrefixUntilHealed(t *testing.T) {
 }
 
 func TestDamageDoesNotCommitReplacedEntries(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	l := openSmall(t, fs)
 	l.Append([]Entry{entry(1, 10), entry(2, 10)})
 	l.SetState(State{Term: 1, Commit: 1})
@@ -99,7 +101,7 @@ func TestDamageDoesNotCommitReplacedEntries(t *testing.T) {
 }
 
 func TestLostFilesAreDamage(t *testing.T) {
-	whole := vfs.NewCrashableMem()
+	whole := crashfs.New()
 	l := openSmall(t, whole)
 	extend(t, l, 12)
 	for _, name := range []string{labelName, l.segments[0].name, l.segments[1].name} {
@@ -125,7 +127,7 @@ func TestDamageAfterOpen(t *testing.T) {
 func TestEveryOperationOfOpenFails(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, harm := range []string{"new", "none", "entry", "label"} {
-		start := vfs.NewCrashableMem()
+		start := crashfs.New()
 		if harm != "new" {
 			l := openSmall(t, start)
 			extend(t, l, 10)

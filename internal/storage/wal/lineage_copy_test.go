@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/durable"
+	"meridian/internal/testing/crashfs"
 )
 
 func (m machine) copyLog(from, to string) {
@@ -44,7 +45,7 @@ func TestALogNoLongerCountsOnceItsCopyHasCaughtUp(t *testing.T) {
 func TestAPowerCutNeitherDisownsAWholeLogNorLetsItsNumberBeGivenAgain(t *testing.T) {
 	for _, order := range [][2]string{{"disk", "copy"}, {"copy", "disk"}} {
 		for steps, done := 0, false; !done; steps++ {
-			mem := vfs.NewCrashableMem()
+			mem := crashfs.New()
 			m := newMachine(t, mem)
 			m.admit("disk")
 			m.copyLog("disk", "copy")

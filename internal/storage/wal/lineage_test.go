@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 // A machine has one home folder, and a log on each of several disks.
@@ -51,7 +53,7 @@ func (m machine) counts(dir string) bool {
 }
 
 // cutPower opens "disk", and loses the power after so many steps of the flush that follows a change. It returns that flush's error.
-func (m *machine) cutPower(mem *vfs.MemFS, steps int, change func(*Log)) error {
+func (m *machine) cutPower(mem *crashfs.FS, steps int, change func(*Log)) error {
 	left := -1
 	m.fs = errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if left == 0 {
@@ -115,7 +117,7 @@ func TestAPowerCutNeverLeavesTwoLogsThatCount(t *testing.T) {
 
 func cutPowerAtEachStep(t *testing.T, catchUp func(*Log)) {
 	for steps := 0; ; steps++ {
-		mem := vfs.NewCrashableMem()
+		mem := crashfs.New()
 		m := newMachine(t, mem)
 		must(t, m.catchUp("mount point"))
 		err := m.cutPower(mem, steps, catchUp)

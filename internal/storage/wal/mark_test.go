@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/testing/crashfs"
 )
 
 func TestOnlyTheLogThatWasMarkedIsResumed(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	l := openSmall(t, fs)
 	extend(t, l, 10)
 	old, forked := crash(fs), crash(fs)

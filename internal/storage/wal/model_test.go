@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
+
+	"meridian/internal/testing/crashfs"
 )
 
 const testDir = "replica/log"
@@ -64,7 +66,7 @@ func (v view) String() string {
 
 // A model drives a log beside a plain slice.
 type model struct {
-	fs     *vfs.MemFS
+	fs     *crashfs.FS
 	log    *Log
 	rng    *rand.Rand
 	failIn atomic.Int32 // the file operation that fails, counting down
@@ -173,7 +175,7 @@ func (m *model) check(t *rapid.T) {
 
 func TestLogMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewCrashableMem(), rng: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		m := &model{fs: crashfs.New(), rng: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
 		m.open(t)
 		defer func() { m.log.Close() }()
 		t.Repeat(map[string]func(*rapid.T){

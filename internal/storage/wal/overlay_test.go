@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/durable"
+	"meridian/internal/testing/crashfs"
 )
 
 // L243: a log is rolled back and goes on, and then a backup of the branch that it has left is unpacked over it.
@@ -28,7 +29,7 @@ func TestFramesOfTwoBranchesAreNeverOneLog(t *testing.T) {
 	}
 	for name, terms := range map[string][2]uint64{"an earlier term": {2, 3}, "a later term": {3, 2}} {
 		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewCrashableMem()
+			fs := crashfs.New()
 			grow(fs, 1, 1)
 			backup := crash(fs)
 			left, taken := grow(backup, terms[0], 4), grow(fs, terms[1], 12) // four fill a segment
@@ -67,7 +68,7 @@ func TestASegmentOfAnotherBranchLeavesNoTrap(t *testing.T) {
 		t.Cleanup(func() { l.Close() })
 		return l
 	}
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	extend(t, open(fs), 1)
 	backup, fs := crash(fs), crash(fs)
 	left := open(backup)
@@ -117,7 +118,7 @@ func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
 		must(t, l.Pending().Flush())
 	}
 	// check truncates the longer branch up to entry 4, and unpacks the other over it.
-	check := func(t *testing.T, newest *Log, fs, backup *vfs.MemFS, want ...uint64) {
+	check := func(t *testing.T, newest *Log, fs, backup *crashfs.FS, want ...uint64) {
 		for range 4 {
 			write(t, newest, newest.Last()+1, newest.Last()+1, 5, newest.Last())
 		}
@@ -148,7 +149,7 @@ func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewCrashableMem()
+			fs := crashfs.New()
 			l := open(t, fs)
 			write(t, l, 1, 4, 1, 3)
 			write(t, l, 5, 6, 1, 3)
@@ -159,7 +160,7 @@ func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
 		})
 	}
 	t.Run("the branches parted before the oldest frame", func(t *testing.T) {
-		fs := vfs.NewCrashableMem()
+		fs := crashfs.New()
 		l := open(t, fs)
 		backup := crash(fs)
 		other := open(t, backup)
@@ -175,9 +176,9 @@ func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
 func TestBackupsOfAnyBranchMayBeUnpackedOverALog(t *testing.T) {
 	type id struct{ index, term uint64 }
 	for seed := range uint64(300) {
-		rng, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		rng, fs := rand.New(rand.NewPCG(seed, 0)), crashfs.New()
 		follows, committed := map[id]uint64{}, map[id]bool{{}: true}
-		backups, term := []*vfs.MemFS(nil), uint64(0)
+		backups, term := []*crashfs.FS(nil), uint64(0)
 		var want *view
 		for step := range 30 {
 			l := openSmall(t, fs)

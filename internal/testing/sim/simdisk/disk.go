@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/storage/durable"
+	"meridian/internal/testing/crashfs"
 )
 
 const (
@@ -34,7 +35,7 @@ type Disk struct {
 	// BeforeSync, if set, is called before each sync of the log, and may fail it.
 	BeforeSync func() error
 
-	files *vfs.MemFS
+	files *crashfs.FS
 	space space
 }
 
@@ -54,12 +55,12 @@ func (d *Disk) Mount() vfs.FS {
 
 // Wipe empties the disk.
 func (d *Disk) Wipe() {
-	d.files = vfs.NewCrashableMem()
+	d.files = crashfs.New()
 	_ = d.Ballast().Resize(0) // freeing never fails
 }
 
 // An Image is an old copy of a disk.
-type Image struct{ files *vfs.MemFS }
+type Image struct{ files *crashfs.FS }
 
 // Image copies what has been synced.
 func (d *Disk) Image() *Image { return &Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
