@@ -1072,7 +1072,9 @@ type UpgradeRequest struct {
 	// Migrations that it lacks, in order. It is given them first, atomically with the rest.
 	Missed []*ClassMigration `protobuf:"bytes,424,rep,name=missed,proto3" json:"missed,omitempty"`
 	// What all of the class's partitions have recorded, as Inspect lists it. The registry keeps it from now on.
-	History       *MigrationHistory `protobuf:"bytes,425,opt,name=history,proto3" json:"history,omitempty"`
+	History *MigrationHistory `protobuf:"bytes,425,opt,name=history,proto3" json:"history,omitempty"`
+	// For a partition: give up the migrations whose record a revival has lost. If this upgrade repeats one of them, only those before it.
+	SkipLost      bool `protobuf:"varint,426,opt,name=skip_lost,json=skipLost,proto3" json:"skip_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *UpgradeRequest) GetHistory() *MigrationHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *UpgradeRequest) GetSkipLost() bool {
+	if x != nil {
+		return x.SkipLost
+	}
+	return false
 }
 
 // A ClassMigration is one that each instance of a class runs once.
@@ -2297,7 +2306,7 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xb5\x02\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xd3\x02\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
@@ -2306,7 +2315,8 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12\x1b\n" +
 	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\x124\n" +
 	"\x06missed\x18\xa8\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\x128\n" +
-	"\ahistory\x18\xa9\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\"[\n" +
+	"\ahistory\x18\xa9\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\x12\x1c\n" +
+	"\tskip_lost\x18\xaa\x03 \x01(\bR\bskipLost\"[\n" +
 	"\x0eClassMigration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1d\n" +

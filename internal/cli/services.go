@@ -82,6 +82,7 @@ what moves: see docs/classes.md.`,
 func upgradeCommand() *cobra.Command {
 	var addresses []string
 	var class, migration, again, lacking string
+	var skipLost bool
 	cmd := &cobra.Command{
 		Use:   "upgrade MODULE {--address A | --class NAME}",
 		Short: "Give a service or a class new code, and keep its state",
@@ -108,6 +109,9 @@ Each of its instances runs the migration before its next message.`,
 			if lacking != "" && (class == "" || lacking != lackingRun && lacking != lackingSpare) {
 				return misuse(r.cmd, fmt.Errorf("--lacking needs --class, and is %s or %s", lackingRun, lackingSpare))
 			}
+			if skipLost && class == "" {
+				return misuse(r.cmd, errors.New("--skip-lost needs --class"))
+			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
 				return err
@@ -118,7 +122,7 @@ Each of its instances runs the migration before its next message.`,
 				}
 			}
 			if r.cmd.Flags().Changed("class") {
-				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again}, lacking)
+				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again, SkipLost: skipLost}, lacking)
 			}
 			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration, Again: again})
@@ -142,6 +146,7 @@ Each of its instances runs the migration before its next message.`,
 	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
 	cmd.Flags().StringVar(&again, "again", "", "run the migration once more, and only once for this `label`")
 	cmd.Flags().StringVar(&lacking, "lacking", "", "only if asked: `run` or spare the migrations that some of a class's partitions lack")
+	cmd.Flags().BoolVar(&skipLost, "skip-lost", false, "only if asked: give up a class's migrations that a revival has lost")
 	cmd.Flags().StringVar(&class, "class", "", "upgrade the class with this `name`")
 	cmd.MarkFlagsOneRequired("address", "class")
 	cmd.MarkFlagsMutuallyExclusive("address", "class")

@@ -54,7 +54,7 @@ func upgradeClass(ctx context.Context, r *remote, class string, wanted *apiv1.Up
 	err = r.eachPartition(partitions, "upgraded", func(s *apiv1.Service) error {
 		request := &apiv1.UpgradeRequest{Address: s.Address, Module: &apiv1.Module{Hash: stored.Module}, Migration: wanted.Migration, Again: wanted.Again}
 		if s == partitions[0] {
-			request.History = history
+			request.History, request.SkipLost = history, wanted.SkipLost
 		}
 		upgraded, err := ask(ctx, r, r.api.Upgrade, request)
 		if err != nil {

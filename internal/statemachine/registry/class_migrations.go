@@ -52,6 +52,7 @@ func (r *Registry) beginHistory(s *record.Service, h migrations.History) {
 func (r *Registry) dropHistory(s *record.Service) {
 	if r.knowsHistory(s) && !slices.ContainsFunc(r.partitionsBeside(s), func(p *record.Service) bool { return !p.Deleted }) {
 		r.records.Delete(historyOfClassKey(s))
+		r.records.Delete(lostUpgradesKey(s))
 	}
 }
 
@@ -64,8 +65,9 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 	if err := seen.Check(); err != nil {
 		return invalid("%v", err)
 	}
-	for _, p := range r.partitionsBeside(s) {
-		if !p.Deleted && (!seen.Knows(p.Module) || p.Migration != 0) {
+	partitions := slices.DeleteFunc(slices.Clone(r.partitionsBeside(s)), func(p *record.Service) bool { return p.Deleted })
+	for _, p := range partitions {
+		if !seen.Knows(p.Module) || p.Migration != 0 {
 			return conflict("nothing was changed, since %q is being upgraded, or has been since its migrations were read: try again", p.Address)
 		}
 	}
@@ -74,7 +76,9 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 	if err := r.vetRosters(s, h.Migrations, nil); err != nil {
 		return err
 	}
-	r.recallModules(h, r.partitionsBeside(s)[0])
+	lost := r.recallUpgrades(h, partitions)
+	takeIn(h, lost)
+	r.keepLostUpgrades(s, lost)
 	r.beginHistory(s, h)
 	return nil
 }
@@ -82,6 +86,10 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 // planUpgrade returns what is to be in force in a partition after an upgrade.
 func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migrations.Plan, error) {
 	h, run := r.historyOfClass(s), migrationRun(u)
+	inherited, repaid, err := r.repay(h, r.lostUpgrades(s), s, u)
+	if err != nil {
+		return nil, err
+	}
 	if u.Migration != "" && u.Again == "" && h.HasForgotten() && migrations.Plan(h.Migrations).Repeated(run) == 0 {
 		return nil, conflict("nothing was changed, since some instances may have run the migration %q already: an earlier release has forgotten the name of one "+
 			"that was taken back. If this is another, add --again with any label. If it is that one, first make it pass over the data that has the new form", u.Migration)
@@ -89,9 +97,11 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 	if err := r.vetUnrecorded(h, s, u); err != nil {
 		return nil, err
 	}
-	plan := h.Next(nil, u.Module.Hash, u.Migration, run)
+	plan := h.Next(inherited, u.Module.Hash, u.Migration, run)
 	if h.Knows(u.Module.Hash) {
 		return plan, cmp.Or(vetRerun(h, s, u), r.vetGrowth(h, s, plan))
+	} else if repaid {
+		return plan, r.vetGrowth(h, s, plan)
 	}
 	// A new module inherits the present plan. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
 	var first []byte
@@ -103,7 +113,7 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 		}
 		seen[string(module)] = true
 		present, known := h.Of(module)
-		if !known { // the revival has lost it, and vetUnrecorded has passed what follows the backup's code
+		if !known { // the revival has lost it, and no migration with it
 			present, known = h.Of(p.Module)
 		}
 		if next := h.Next(present, u.Module.Hash, u.Migration, run); known && first == nil {
@@ -190,7 +200,10 @@ func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan mig
 		}
 		return nil
 	}
-	h := r.historyOfClass(s)
+	h, lost := r.historyOfClass(s), r.lostUpgrades(s)
+	if _, repaid, _ := r.repay(h, lost, s, u); repaid { // planUpgrade has passed it, and debts only shrink
+		r.keepLostUpgrades(s, lost)
+	}
 	plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
 	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
 	return &control.InForce{Migrations: plan}

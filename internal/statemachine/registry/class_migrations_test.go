@@ -13,17 +13,24 @@ import (
 )
 
 // upgradePartition returns the letters of the migrations that the partition's row puts in force, or the refusal. The migration X fails.
-func (h *harness) upgradePartition(number int, code, migration string, history *apiv1.MigrationHistory) (result string) {
-	u := &apiv1.UpgradeRequest{Address: grid.PartitionAddress("cart", number), Module: &apiv1.Module{Code: []byte(code)}, Migration: migration, History: history}
+func (h *harness) upgradePartition(number int, code, migration string, history *apiv1.MigrationHistory) string {
+	plan, err := h.tryUpgrade(&apiv1.UpgradeRequest{Address: grid.PartitionAddress("cart", number), Module: &apiv1.Module{Code: []byte(code)}, Migration: migration, History: history})
+	if err != nil {
+		return err.Error()
+	}
+	return plan
+}
+
+func (h *harness) tryUpgrade(u *apiv1.UpgradeRequest) (result string, err error) {
 	before := len(h.told)
 	id, orders := h.begin(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: u}})
-	if len(orders) > 0 && migration == "X" {
+	if len(orders) > 0 && u.Migration == "X" {
 		h.migrated(orders[0], []byte("it is missing"))
 	} else if len(orders) > 0 {
 		h.migrated(orders[0], nil)
 	}
 	if _, err := request.Decode(h.responses[id][0], nil); err != nil {
-		return err.Error()
+		return "", err
 	}
 	for _, m := range h.told[before:] {
 		for _, row := range m.GetRows().GetRows() {
@@ -32,7 +39,7 @@ func (h *harness) upgradePartition(number int, code, migration string, history *
 			}
 		}
 	}
-	return result
+	return result, nil
 }
 
 // L4002 to L4004, S4116 and S4118.

@@ -3,6 +3,7 @@ package registry
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,7 +13,6 @@ import (
 	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
-	"meridian/internal/testing/knownbug"
 )
 
 // classAfter takes steps such as "2A", which is the module 2 with the migration A. The module "code" is the first.
@@ -32,69 +32,65 @@ func editionHash(code string) []byte {
 	return hash[:]
 }
 
-// listedWith is a history that knows only one module.
-func listedWith(code string, names ...string) migrations.History {
-	h, plan := migrations.New(), migrations.Plan{}
-	for _, name := range names {
-		plan = h.With(plan, name, grid.MigrationRun(name, ""))
+// expectPlans takes steps, each with the plan that it gives or some words of its refusal.
+func (c *earlierClass) expectPlans(t *testing.T, pairs ...string) {
+	t.Helper()
+	for pair := range slices.Chunk(pairs, 2) {
+		plan, err := c.upgrade(pair[0])
+		if refusal := strings.Contains(pair[1], " "); refusal != (err != nil) || refusal && !strings.Contains(err.Error(), pair[1]) || !refusal && plan != pair[1] {
+			t.Fatalf("%s has %q, and not %q: %v", pair[0], plan, pair[1], err)
+		}
 	}
-	h.Record(editionHash(code), plan)
-	return h
 }
+
+// revivedAfter returns a class that has lost all but its first steps.
+func revivedAfter(t *testing.T, kept int, steps ...string) *earlierClass {
+	c, backup := newEarlierClass(t, steps...), partition27{module: "0"}
+	for _, step := range steps[:kept] {
+		backup = backup.after(step)
+	}
+	c.revive(backup)
+	return c
+}
+
+const unrecorded, lostRecord = "no record says", "has lost the record"
 
 // L5320 and L5322.
 func TestTheRowsProveAModulesPlanOrItsUpgradeIsRefused(t *testing.T) {
-	_, r, s := classAfter(t, "1", "2A", "3", "4B", "5A", "6")
-	told := listedWith("6", "A", "B")
-	r.recallModules(told, s)
-	for code, want := range map[string]string{"code": "no migration", "1": "no migration", "2": `"A"`, "3": `"A"`, "4": `"A", "B"`, "5": `"A", "B"`} {
-		if plan, known := told.Of(editionHash(code)); !known || plan.String() != want {
-			t.Errorf("module %s: known: %t, with %v", code, known, plan)
-		}
-	}
-	disagreeing := listedWith("6", "A", "C", "B")
-	r.recallModules(disagreeing, s)
-	for code, refused := range map[string]bool{"3": true, "6": false, "new": false} {
-		err := r.vetUnrecorded(disagreeing, s, &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash(code)}})
-		if (err != nil) != refused {
-			t.Errorf("module %s: %v", code, err)
-		}
-	}
+	steps := []string{"1", "2A", "3", "4B", "5A", "6"}
+	newEarlierClass(t, steps...).expectPlans(t, "0", "", "1", "", "2", "A", "3", "A", "4", "AB", "5", "AB")
+	disagreeing := newEarlierClass(t, steps...)
+	disagreeing.data = partition27{"6", []listed27{{name: "A"}, {name: "C"}, {name: "B"}}}
+	disagreeing.expectPlans(t, "3", unrecorded, "6", "ACB", "n", "ACB")
 }
 
 // L5321.
 func TestUpgradesThatARevivalHasLostAreRepeatedInOrder(t *testing.T) {
-	_, r, s := classAfter(t, "2A", "3B", "4")
-	revived := &record.Service{Id: s.Id, Revivals: 1, Module: editionHash("code"), ModuleBeforeRevival: s.Module}
-	for step, refused := range map[string]bool{"4": true, "5": true, "3B": true, "2": true, "2A": false} {
-		u := &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash(step[:1])}, Migration: step[1:]}
-		if err := r.vetUnrecorded(listedWith("code"), revived, u); (err != nil) != refused {
-			t.Errorf("%s: %v", step, err)
-		}
-	}
+	revivedAfter(t, 0, "2A", "3B", "4").expectPlans(t, "4", lostRecord, "5", lostRecord, "3B", lostRecord, "2", lostRecord,
+		"2A", "A", "5", lostRecord, "3B", "AB", "4", "AB")
 }
 
+// L5441.
 func TestALostMigrationThatCameWithNoNewCodeIsRepeated(t *testing.T) {
-	if knownbug.Open(t, "L5441", `a new build is accepted`) {
-		return
-	}
-	_, r, s := classAfter(t, "1", "1A")
-	revived := &record.Service{Id: s.Id, Revivals: 1, Module: s.Module, ModuleBeforeRevival: s.Module}
-	if r.vetUnrecorded(listedWith("1"), revived, &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash("2")}}) == nil {
-		t.Error("a new build is accepted")
-	}
+	revivedAfter(t, 1, "1", "1A", "1B").expectPlans(t, "2", lostRecord, "1", lostRecord, "1B", lostRecord, "1A", "A", "2", lostRecord, "1B", "AB", "2", "AB")
 }
 
+func TestLostMigrationsAreGivenUpOnlyAsFarAsAsked(t *testing.T) {
+	revivedAfter(t, 0, "1A", "2B", "3C").expectPlans(t, "0", "", "4", lostRecord, "2B!", "B", "2B!", "B", "4", lostRecord, "3C", "BC")
+	revivedAfter(t, 0, "0A").expectPlans(t, "1X!", "it is missing", "1", lostRecord, "0!", "", "1", "", "2A", "A")
+}
+
+func TestARevivalThatHasLostNoMigrationAsksNothing(t *testing.T) {
+	revivedAfter(t, 3, "1A", "2", "0", "3").expectPlans(t, "4", "")
+	revivedAfter(t, 3, "1A", "0", "2B", "3B").expectPlans(t, "4", "B")
+	begunEmpty := newEarlierClass(t, "1A", "2")
+	begunEmpty.revive(partition27{module: "2"})
+	begunEmpty.expectPlans(t, "3", "")
+}
+
+// P5442.
 func TestAModuleJustBeforeAKnownOneHasItsPlan(t *testing.T) {
-	if knownbug.Open(t, "P5442", `no record says`) {
-		return
-	}
-	_, r, s := classAfter(t, "1", "2A", "1", "3A", "4", "5")
-	told := listedWith("5", "A")
-	r.recallModules(told, s)
-	if err := r.vetUnrecorded(told, s, &apiv1.UpgradeRequest{Module: &apiv1.Module{Hash: editionHash("4")}}); err != nil {
-		t.Error(err)
-	}
+	newEarlierClass(t, "1", "2A", "1", "3A", "4", "5").expectPlans(t, "4", "A")
 }
 
 // L5324 and L5440.

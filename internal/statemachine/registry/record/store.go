@@ -35,6 +35,7 @@ const (
 	TenantKeys                 // name: record.Tenant
 	EgressKeys                 // a tenant's name: request.EgressRules
 	MigrationKeys              // a class's name: apiv1.MigrationHistory
+	LostUpgradeKeys            // a class's name: record.LostUpgrades
 )
 
 // Key makes a key that sorts as its numbers do.
