@@ -86,7 +86,9 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 // planUpgrade returns what is to be in force in a partition after an upgrade.
 func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migrations.Plan, error) {
 	h, run := r.historyOfClass(s), migrationRun(u)
-	inherited, repaid, err := r.repay(h, r.lostUpgrades(s), s, u)
+	meant, _ := h.Of(meantModule(s))
+	addsRun := !h.Next(meant, u.Module.Hash, "", 0).Has(run)
+	repaid, err := r.repay(h, r.lostUpgrades(s), s, u)
 	if err != nil {
 		return nil, err
 	}
@@ -97,15 +99,24 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 	if err := r.vetUnrecorded(h, s, u); err != nil {
 		return nil, err
 	}
-	plan := h.Next(inherited, u.Module.Hash, u.Migration, run)
-	if h.Knows(u.Module.Hash) {
-		return plan, cmp.Or(vetRerun(h, s, u), r.vetGrowth(h, s, plan))
-	} else if repaid {
-		return plan, r.vetGrowth(h, s, plan)
+	present, _ := h.Of(s.Module)
+	plan := h.Next(present, u.Module.Hash, u.Migration, run)
+	if !h.Knows(u.Module.Hash) && !repaid { // what is repaid follows the backup's code
+		if plan, err = r.inherit(h, s, u); err != nil {
+			return nil, err
+		}
 	}
-	// A new module inherits the present plan. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
+	if u.Again != "" && addsRun {
+		err = vetRerun(h, u, meant, plan)
+	}
+	return plan, cmp.Or(err, r.vetGrowth(h, s, plan))
+}
+
+// inherit returns a new module's plan, which follows the present one. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
+func (r *Registry) inherit(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) (migrations.Plan, error) {
 	var first []byte
-	seen := map[string]bool{}
+	run, seen := migrationRun(u), map[string]bool{}
+	plan := h.With(nil, u.Migration, run)
 	for _, p := range r.partitionsBeside(s) {
 		module := meantModule(p)
 		if p.Deleted || seen[string(module)] {
@@ -116,7 +127,7 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 		if !known { // the revival has lost it, and no migration with it
 			present, known = h.Of(p.Module)
 		}
-		if next := h.Next(present, u.Module.Hash, u.Migration, run); known && first == nil {
+		if next := h.With(present, u.Migration, run); known && first == nil {
 			first, plan = module, next
 		} else if known && !next.Equal(plan) {
 			others, _ := h.Of(first)
@@ -124,22 +135,24 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 				"First upgrade the class to the one that you mean", first, others, module, present)
 		}
 	}
-	return plan, r.vetGrowth(h, s, plan)
+	return plan, nil
 }
 
-// vetRerun refuses to run one of a known module's migrations once more, while another leaves force, or has left it since the first
-// run. That other may have undone it, and an instance that has slept through it would be migrated twice in a row.
-func vetRerun(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) error {
-	plan, _ := h.Of(u.Module.Hash)
-	if u.Again == "" || plan.Has(migrationRun(u)) || plan.Repeated(grid.MigrationRun(u.Migration, "")) == 0 {
+// vetRerun refuses a plan that runs a migration once more, and lacks another that is in force now, or has been since the first run.
+// That other may have undone it, and an instance that has slept through it would be migrated twice in a row.
+func vetRerun(h migrations.History, u *apiv1.UpgradeRequest, present, plan migrations.Plan) error {
+	all := migrations.Plan(h.Migrations)
+	hasItsName := func(m *apiv1.ClassMigration) bool {
+		return grid.RepeatsMigration([]uint64{m.Run}, grid.MigrationRun(u.Migration, ""))
+	}
+	first := slices.IndexFunc(all, hasItsName)
+	if first < 0 || all[first].Run == migrationRun(u) {
 		return nil
 	}
-	present, _ := h.Of(meantModule(s))
-	all := migrations.Plan(h.Migrations)
-	since := all[slices.Index(all.Runs(), plan.Repeated(grid.MigrationRun(u.Migration, "")))+1:]
-	if leaving := slices.DeleteFunc(present.Plus(since...), func(m *apiv1.ClassMigration) bool { return plan.Has(m.Run) }); len(leaving) > 0 {
-		return conflict("nothing was changed, since this module would take %v out of force, and an instance that has not run that would run %q twice in a row. "+
-			"Upgrade to a new build that has all of these migrations", leaving, u.Migration)
+	lacking := slices.DeleteFunc(present.Plus(all[first:]...), func(m *apiv1.ClassMigration) bool { return m.Run == 0 || hasItsName(m) || plan.Has(m.Run) })
+	if len(lacking) > 0 {
+		return conflict("nothing was changed, since this module would have %v out of force, and an instance that has not run that would run %q twice in a row. "+
+			"If you have gone back, first return to the module that had all of these in force. Then upgrade to a new build that has them all", lacking, u.Migration)
 	}
 	return nil
 }
@@ -201,7 +214,7 @@ func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan mig
 		return nil
 	}
 	h, lost := r.historyOfClass(s), r.lostUpgrades(s)
-	if _, repaid, _ := r.repay(h, lost, s, u); repaid { // planUpgrade has passed it, and debts only shrink
+	if repaid, _ := r.repay(h, lost, s, u); repaid { // planUpgrade has passed it, and debts only shrink
 		r.keepLostUpgrades(s, lost)
 	}
 	plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile

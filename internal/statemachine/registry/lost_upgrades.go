@@ -89,11 +89,11 @@ func namedPlan(h migrations.History, runs []uint64) (plan migrations.Plan) {
 	return plan
 }
 
-// repay applies the rule. If the upgrade repeats what is owed or gives it up, the history and the lost upgrades are changed as they are
-// to be once it has succeeded, and a new module is to inherit the plan that is returned.
-func (r *Registry) repay(h migrations.History, lost *record.LostUpgrades, s *record.Service, u *apiv1.UpgradeRequest) (inherited migrations.Plan, repaid bool, err error) {
+// repay applies the rule, and reports whether the upgrade repeats what is owed or gives it up. The history and the lost upgrades are then
+// as they are to be once it has succeeded.
+func (r *Registry) repay(h migrations.History, lost *record.LostUpgrades, s *record.Service, u *apiv1.UpgradeRequest) (bool, error) {
 	if len(lost.Upgrades) == 0 {
-		return nil, false, nil
+		return false, nil
 	}
 	before, known := h.Of(u.Module.Hash)
 	plan := h.Next(nil, u.Module.Hash, u.Migration, migrationRun(u))
@@ -106,30 +106,27 @@ func (r *Registry) repay(h migrations.History, lost *record.LostUpgrades, s *rec
 	}
 	// What the history has already is no step past an owed migration, unless it passes for the upgrade that has brought one.
 	if repeated < 0 && known && len(added) == 0 && (u.Migration != "" || !isOwedWithModule && !u.SkipLost || r.followsAnother(s, u)) {
-		return nil, false, nil
+		return false, nil
 	}
-	inherited, _ = h.Of(s.Module)
 	for i, l := range lost.Upgrades {
 		switch {
 		case l.Owed == 0 || repeated >= 0 && i > repeated:
 			continue
 		case i <= repeated && plan.Has(l.Owed):
-			if h.Migrations = migrations.Plan(h.Migrations).Plus(plan...); l.Proved {
-				inherited = namedPlan(h, l.Plan)
-			}
+			h.Migrations = migrations.Plan(h.Migrations).Plus(plan...)
 		case u.SkipLost:
 			for _, other := range lost.Upgrades {
 				other.Plan = withoutRuns(other.Plan, []uint64{l.Owed})
 			}
 		default:
-			return nil, false, conflict("nothing was changed, since a revival has lost the record of a migration that came with module %x. "+
+			return false, conflict("nothing was changed, since a revival has lost the record of a migration that came with module %x. "+
 				"Repeat the class's upgrades in their order, each with its --migrate and --again, beginning with that one. "+
 				"If the data must not have it, as when it was taken back, add --skip-lost to the upgrade that you mean", l.Module)
 		}
 		l.Owed = 0
 	}
 	takeIn(h, lost)
-	return inherited, true, nil
+	return true, nil
 }
 
 // followsAnother reports whether an upgrade changes a partition's module to one that another has.

@@ -93,20 +93,44 @@ func TestAModuleJustBeforeAKnownOneHasItsPlan(t *testing.T) {
 	newEarlierClass(t, "1", "2A", "1", "3A", "4", "5").expectPlans(t, "4", "A")
 }
 
-// L5324 and L5440.
+// L5324, L5440 and L5540.
 func TestARerunMayNotTakeAnotherMigrationOutOfForce(t *testing.T) {
-	t.Run("at once", func(t *testing.T) { expectNoRerun(t, "2A", "3U") })
-	t.Run("after going back", func(t *testing.T) { expectNoRerun(t, "2A", "3U", "2") })
+	t.Run("at once", func(t *testing.T) { expectNoRerun(t, "2", "2A", "3U") })
+	t.Run("after going back", func(t *testing.T) { expectNoRerun(t, "2", "2A", "3U", "2") })
+	t.Run("with a new build", func(t *testing.T) { expectNoRerun(t, "4", "2A", "3U", "2") })
+	t.Run("from the first module", func(t *testing.T) { expectNoRerun(t, "4", "1", "2A", "3U", "1") })
+	t.Run("unless that is in force again", func(t *testing.T) {
+		h, _, _ := classAfter(t, "2A", "3U", "2", "4U")
+		if plan, err := h.tryUpgrade(rerunOfA("4")); plan != "AUA" {
+			t.Errorf("it has %q: %v", plan, err)
+		}
+	})
+	t.Run("as a repeat after a revival", func(t *testing.T) {
+		c, again := newEarlierClass(t, "2A", "3U"), func(u *apiv1.UpgradeRequest) { u.Again = "second" }
+		must(c.give("2A", again))(t)
+		c.each(func(s *record.Service) { s.Revivals++ })
+		must(c.give("3", func(u *apiv1.UpgradeRequest) { u.Revival = true }))(t)
+		c.expectPlans(t, "4", lostRecord)
+		if _, err := c.give("2A", again); !strings.Contains(fmt.Sprint(err), `"U" out of force`) {
+			t.Error(err)
+		}
+		if plan, err := c.give("4A", again); plan != "AUA" {
+			t.Errorf("a new build has %q: %v", plan, err)
+		}
+	})
 }
 
-func expectNoRerun(t *testing.T, steps ...string) {
+func rerunOfA(code string) *apiv1.UpgradeRequest {
+	return &apiv1.UpgradeRequest{Address: "cart#0", Module: &apiv1.Module{Code: []byte(code)}, Migration: "A", Again: "second"}
+}
+
+func expectNoRerun(t *testing.T, code string, steps ...string) {
 	h, _, _ := classAfter(t, steps...)
-	u := &apiv1.UpgradeRequest{Address: "cart#0", Module: &apiv1.Module{Code: []byte("2")}, Migration: "A", Again: "second"}
-	id, orders := h.begin(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: u}})
+	id, orders := h.begin(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: rerunOfA(code)}})
 	if len(orders) > 0 {
 		t.Fatal("the migration was ordered")
 	}
-	if _, err := request.Decode(h.responses[id][0], nil); !strings.Contains(fmt.Sprint(err), `take "U" out of force`) {
+	if _, err := request.Decode(h.responses[id][0], nil); !strings.Contains(fmt.Sprint(err), `"U" out of force`) {
 		t.Error(err)
 	}
 }
