@@ -1,10 +1,14 @@
 package host
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"meridian/internal/protocol/control"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/testing/knownbug"
@@ -65,6 +69,60 @@ func TestOutcomesWhoseFirstCallsAreLargerLeaveRoomForOtherInstances(t *testing.T
 	}
 	for i := range 3 {
 		g.expect(g.do(fmt.Sprint("other", i), func(h sandbox.Host, _ *sandbox.Message) error { return ask(h, 3000) }), "replied")
+	}
+}
+
+// S5460. Other services shrink the partition's share, until the outcomes that await a retry are more than that by themselves.
+func TestOutcomesWhoseFirstCallsAreLargerDoNotKeepEachOtherWaiting(t *testing.T) {
+	lower(t, &defaults.Host.RecordBytes, 4<<20)
+	lower(t, &defaults.Host.ReserveBytes, 1<<10)
+	g, lookups, handedOn := newClassBench(t), 0, 0
+	g.farIsUp = true
+	ask := func(h sandbox.Host, _ *sandbox.Message) error {
+		return h.Call([]byte("far"), []byte("m"), nil, []byte("heard"), make([]byte, 3000), 0)
+	}
+	for i := range 30 {
+		g.expect(g.do(fmt.Sprint("job", i), func(h sandbox.Host, m *sandbox.Message) error {
+			for n := 0; n < 15 && ask(h, m) == nil; n++ {
+				lookups++
+			}
+			return nil
+		}), "replied")
+		g.acknowledgeAll(1)
+	}
+	if lookups < 100 {
+		t.Fatalf("only %d lookups had room", lookups)
+	}
+	g.handler = ask
+	const others = 30
+	hash := sha256.Sum256([]byte("code"))
+	for id := partition + 1; id <= partition+others; id++ {
+		g.rows(&control.Row{Service: uint32(id), Address: fmt.Sprint("other", id), Epoch: 1, Module: hash[:]})
+		g.calls(250, func(_ uint64, c *grid.ClientCall) { c.To, c.Method = id, []byte("m") })
+		g.acknowledgeAll(1)
+	}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if strings.HasPrefix(string(m.Self), "other") {
+			return ask(h, m)
+		} else if string(m.Method) != "heard" {
+			return nil
+		}
+		err := h.Call([]byte("far"), []byte("m"), make([]byte, 20_000), []byte("done"), nil, 0)
+		if err == nil {
+			handedOn++
+		}
+		return err
+	}
+	for round := uint64(1); handedOn < lookups; round++ {
+		if round == 300 {
+			t.Fatalf("%d of %d outcomes have taken effect", handedOn, lookups)
+		}
+		g.sent = slices.DeleteFunc(g.sent, func(c grid.Message) bool { return c.From != partition })
+		for id := partition + 1; id <= partition+others; id++ { // each ends its oldest call, or all would become overdue and cease to count
+			g.sent = append(g.sent, grid.Message{Kind: grid.KindCall, From: id, Number: round})
+		}
+		g.answerCalls()
+		g.acknowledgeAll(1)
 	}
 }
 
