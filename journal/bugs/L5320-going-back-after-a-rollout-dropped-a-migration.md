@@ -6,7 +6,7 @@
 
 **The cause.** `recallModules` took the last migration that a row named for the end of that module's plan.
 
-**The fix.** The registry replays a partition's rows from the deploy. It believes the result only if the rows have no gap and agree with all that the partitions have recorded, and learns no new module after a going back, which format 27 did by another rule. A module that the rows show, and whose plan is still unknown, is refused. To refuse always was rejected, since the hash that `upgrade` prints would seldom work after a rollout.
+**The fix.** The registry replays a partition's rows from the deploy. It believes the result only if the rows have no gap and agree with all that the partitions have recorded. Since [P5442](P5442-no-way-back-after-an-earlier-way-back.md) it follows format 27's own rule for going back. A module that the rows show, and whose plan is still unknown, is refused. To refuse always was rejected, since the hash that `upgrade` prints would seldom work after a rollout.
 
 **What it costs.** A class of that release with migrations and over 32 edits, or an imported one, can't go back by hash alone to a module that its lists don't name.
 

@@ -391,7 +391,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S5041](S5041-up-met-the-foundings-of-a-killed-up.md): `up` met the foundings of a killed `up`.
 - [S4119](S4119-a-classes-import-could-not-be-run-again.md): a class's import could not be run again once an instance had changed.
 - [L5440](L5440-a-rerun-in-two-commands.md): going forward after an undo, in two commands, migrated twice.
-- [P5442](P5442-no-way-back-after-an-earlier-way-back.md): a class that once took a migration back can't go back by hash.
+- [P5442](P5442-no-way-back-after-an-earlier-way-back.md): a class that once took a migration back couldn't go back by hash.
+- [L5540](L5540-a-new-build-after-going-back-migrated-twice.md): a new build after going back migrated twice.
 
 ## Work was not charged at its real cost
 
@@ -675,7 +676,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P5343](P5343-an-export-stalled-healthy-groups.md): a class's export stalled healthy groups for a slow one, and failed.
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
 - [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
-- [L5441](L5441-a-revived-class-skips-a-lost-migration.md): a wholly revived class can still skip a lost migration.
+- [L5441](L5441-a-revived-class-skips-a-lost-migration.md): a wholly revived class could still skip a lost migration.
 
 ## An error was taken for proof of its cause
 

@@ -6,4 +6,6 @@
 
 **The cause,** by reading. [P5423](P5423-an-outcomes-first-call-passed-the-share.md)'s fix bounded an outcome's first call, and the bound counted the outcomes that awaited a retry.
 
-**The fix.** That fix is undone. No test in the repository shows this bug yet, and the next try at P5423 needs one.
+**The fix.** That fix is undone.
+
+**The test** is `TestOutcomesWhoseFirstCallsAreLargerDoNotKeepEachOtherWaiting` in `host`. With that fix put back, none of its 144 outcomes takes effect.
