@@ -15,11 +15,14 @@ const AsOfHeader = "Meridian-As-Of"
 
 // MayUndo is true of the requests that can undo another, and so need an AsOfHeader.
 func MayUndo(request any) bool {
-	switch request.(type) {
+	switch q := request.(type) {
 	case *PinRequest, *UpgradeRequest, *DeleteRequest, *OrderRequest, *MoveBackRequest,
 		*CancelRequest, *SteerRequest, *SetAutopilotRequest, *SetModuleBudgetRequest, *DrainRequest, *RetireGroupRequest,
-		*SetAudienceRequest, *SetTenantRequest, *AddUserKeyRequest, *RemoveUserKeyRequest:
+		*SetAudienceRequest, *SetTenantRequest, *AddUserKeyRequest, *RemoveUserKeyRequest,
+		*SetEgressRequest, *SetSecretRequest, *DeleteSecretRequest:
 		return true
+	case *MeterMethodsRequest:
+		return len(q.GetAdd())+len(q.GetRemove()) > 0
 	}
 	return false
 }

@@ -250,7 +250,7 @@ func (s *Server) asOf(ctx context.Context, c *request.Command) (uint64, error) {
 	return index, nil
 }
 
-// mayUndo is true of the commands of a client that can undo another.
+// mayUndo is true of the commands of a client that can undo another. apiv1.MayUndo must list their requests, or no client of ours places them.
 func mayUndo(c *request.Command) bool {
 	switch kind := c.Kind.(type) {
 	case *request.Command_Order:

@@ -18,6 +18,9 @@ import (
 	"meridian/internal/node/localgrid/gridtest"
 )
 
+// heldInput is the standard input of these tests' commands, which "secret set" reads.
+const heldInput = "sesame-12345"
+
 // holdUp runs a command through a proxy that keeps its request to one procedure, and then interrupts it. No gateway sees its client hang up.
 // The function that it returns passes the request on, and returns the answer.
 func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) (deliver func() string) {
@@ -45,7 +48,9 @@ func holdUp(t *testing.T, u user, g *localgrid.Grid, procedure, command string) 
 	defer proxy.Close()
 
 	args := append(strings.Fields(command), "--token", g.Token(), "--endpoint", proxy.URL)
-	output, err := exec.CommandContext(ctx, gridtest.Binary(t), args...).CombinedOutput()
+	late := exec.CommandContext(ctx, gridtest.Binary(t), args...)
+	late.Stdin = strings.NewReader(heldInput)
+	output, err := late.CombinedOutput()
 	if err == nil || len(held) == 0 {
 		t.Fatalf("the request was not held up: %v: %s", err, output)
 	}
@@ -65,6 +70,34 @@ func TestACommandThatAProxyHeldUpDoesNotUndoTheNext(t *testing.T) {
 	answer := deliver()
 	if got := u.run("--token %s --endpoint %s autopilot", g.Token(), g.Gateways()[0]); got != want || !strings.Contains(answer, "has overtaken") {
 		t.Errorf("the late request was answered %q, and now:\n%s", answer, got)
+	}
+}
+
+// L5560.
+func TestALateChangeOfHostsSecretsOrMetricsDoesNotUndoTheNext(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
+	at := "--token " + g.Token() + " --endpoint " + g.Gateways()[0]
+	u.run("%s deploy examples/counter --address visits", at)
+	u.run("%s egress allow pay.example:443 old.example:443 new.example:443", at)
+	for _, c := range []struct{ procedure, late, next, show string }{
+		{"SetEgress", "egress allow pay.example:443", "egress deny pay.example:443", "egress list"},
+		{"SetSecret", "secret set pay --for old.example:443", "secret set pay --for new.example:443", "egress list"},
+		{"DeleteSecret", "secret delete pay", "secret set pay --for old.example:443", "egress list"},
+		{"MeterMethods", "metrics remove visits", "metrics add visits", "metrics list"},
+	} {
+		deliver := holdUp(t, u, g, c.procedure, c.late)
+		next := exec.CommandContext(t.Context(), gridtest.Binary(t), strings.Fields(at+" "+c.next)...)
+		next.Stdin = strings.NewReader(heldInput)
+		if output, err := next.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", c.next, err, output)
+		}
+		want := u.run("%s %s", at, c.show)
+		answer := deliver()
+		if got := u.run("%s %s", at, c.show); got != want || !strings.Contains(answer, "has overtaken") {
+			t.Errorf("the late %s was answered %q, and now:\n%s", c.procedure, answer, got)
+		}
 	}
 }
 
