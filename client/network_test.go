@@ -14,6 +14,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
@@ -108,6 +110,43 @@ func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	}
 	if first, second := pin(), pin(); first != nil || connect.CodeOf(second) != connect.CodeUnavailable {
 		t.Error(first, second)
+	}
+}
+
+// L891. The first request at an address has been passed on. It must not be called refused, nor be sent to the next gateway.
+func TestAFirstChangeThatMeetsAnErrorPageIsInDoubt(t *testing.T) {
+	for name, page := range map[string]http.HandlerFunc{
+		"missing":         func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusNotFound) },
+		"missing, in Go":  http.NotFound,
+		"not for a POST":  func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusMethodNotAllowed) },
+		"at another path": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/50x.html", http.StatusFound) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var passedOn atomic.Int64
+			proxy := httptest.NewServer(page)
+			defer proxy.Close()
+			next := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Content-Type", "application/proto"); r.URL.Path == apiv1connect.GridCallProcedure {
+					passedOn.Add(1)
+				}
+			}))
+			defer next.Close()
+			fresh := func() apiv1connect.GridClient {
+				c, _ := New(Config{Gateways: []string{proxy.URL, next.URL}})
+				t.Cleanup(func() { c.Close() })
+				for _, r := range c.api.routes {
+					r.onlyHTTP1.Store(true)
+				}
+				c.api.preferred.Store(0)
+				return c.Grid()
+			}
+			if _, err := fresh().Call(t.Context(), connect.NewRequest(new(apiv1.CallRequest))); connect.CodeOf(err) != connect.CodeUnavailable || passedOn.Load() > 0 {
+				t.Errorf("the call was told %v, and the next gateway got it %d times", err, passedOn.Load())
+			}
+			if _, err := fresh().Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest))); err != nil {
+				t.Errorf("a read has not passed over the wrong address: %v", err)
+			}
+		})
 	}
 }
 

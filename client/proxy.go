@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,11 +51,20 @@ func proxyError(response *http.Response) *ProxyError {
 
 const maxErrorBytes = 64 << 10
 
+// readingProcedures can be sent again whatever has become of them.
+var readingProcedures = []string{
+	apiv1connect.GridQueryProcedure, apiv1connect.GridWhereProcedure, apiv1connect.GridListServicesProcedure, apiv1connect.GridLogsProcedure,
+	apiv1connect.GridInspectProcedure, apiv1connect.GridExportProcedure, apiv1connect.GridListMovesProcedure, apiv1connect.GridWaitsProcedure,
+	apiv1connect.GridSlowCallsProcedure, apiv1connect.GridExplainProcedure, apiv1connect.GridPlanProcedure, apiv1connect.GridGetAutopilotProcedure,
+	apiv1connect.GridStatusProcedure, apiv1connect.GridTopProcedure, apiv1connect.GridDirectoryProcedure, apiv1connect.GridListTenantsProcedure,
+	apiv1connect.GridUsageProcedure, apiv1connect.GridListEgressProcedure, apiv1connect.GridListTokensProcedure, apiv1connect.GridAuditProcedure,
+}
+
 // checkAuthor turns a response of the API into an error if it isn't a gateway's. Connect would guess a code from its
 // status, and a proxy's 404 or 401 would pass for the grid's word on a service or a token.
 //
 // A proxy that has passed a request on, and lost its gateway, may redirect to an error page, or fail to serve one. Where requests are
-// known to reach a gateway, that is the likely meaning of such a status.
+// known to reach a gateway, that is the likely meaning of such a status. Elsewhere the address is likelier to be wrong, but only a read can risk that guess.
 func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	if response.StatusCode == http.StatusOK {
 		r.reached.Store(true)
@@ -75,7 +85,8 @@ func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	}
 	body.Close()
 	e := proxyError(response)
-	e.errorPage = r.reached.Load() && (e.Status < http.StatusBadRequest || e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
+	e.errorPage = (r.reached.Load() || !slices.Contains(readingProcedures, response.Request.URL.Path)) &&
+		(e.Status < http.StatusBadRequest || e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
 	switch {
 	case e.lasting():
 		return nil, connect.NewError(connect.CodeFailedPrecondition, e)
