@@ -71,6 +71,11 @@ func TestATypeScriptCallRenewsATokenThatHasExpiredInAnOutage(t *testing.T) {
 	runModel(t, compileTypeScript(t), "tokenInAPause", "node")
 }
 
+// L810.
+func TestATypeScriptCallIsInDoubtIfItsServiceIsClosedMeanwhile(t *testing.T) {
+	runModel(t, compileTypeScript(t), "closedAndOpened", "browser")
+}
+
 // L4009.
 func TestATypeScriptCallIsNotResentUnderAnotherIdentity(t *testing.T) {
 	runModel(t, compileTypeScript(t), "otherOwner", "node")

@@ -191,6 +191,23 @@ await {
     }
   },
 
+  // L810: a request is held up, and its copy finds the service closed. The first arrives when that is open again.
+  async closedAndOpened() {
+    for (const strayComesFirst of [true, false]) {
+      const service = new Service(), client = connect();
+      let closed = false, stray;
+      globalThis.fetch = async (_, request) => respond(closed ? ((stray ??= request), refusal("unknown_address")) : service.serve(request));
+      const told = [await finish(client.text("s", "m", "1"))];
+      closed = true;
+      told.push(await finish(client.text("s", "m", "2")), await finish(client.text("s", "m", "3")));
+      closed = false;
+      if (strayComesFirst) service.serve(stray);
+      told.push(await finish(client.text("s", "m", "4")));
+      service.serve(stray);
+      want([told, "ran", service.ran], `1,outcome_unknown unknown_address,refusal unknown_address,4,ran,1,${strayComesFirst ? "2," : ""}4`);
+    }
+  },
+
   // Every other request is refused.
   async acknowledgements() {
     const service = Object.assign(new Service(), { padding: " ".repeat(1 << 16) }), client = connect();

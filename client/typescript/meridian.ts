@@ -105,7 +105,8 @@ const streamSilenceMs = 25_000; // it sends a heartbeat every 10 s
 
 // A browser or a proxy may send a request again, and show only the second answer.
 // So after any refusal but these, an unseen request for the same call may have been accepted.
-const lasting = ["malformed", "too_large", "forbidden", "not_found", "wrong_method", "unknown_address", "gap", "unknown_session", "stale_era", "bad_stamp"];
+// `unknown_address` is not among them: a call is sent only to a service that has given an era, and one that was closed since may be opened again.
+const lasting = ["malformed", "too_large", "forbidden", "not_found", "wrong_method", "gap", "unknown_session", "stale_era", "bad_stamp"];
 const shedding = ["overloaded", "rate_limited"];
 const sessionLost = ["gap", "unknown_session"];
 const needsStamp = ["stale_era", "bad_stamp"];
