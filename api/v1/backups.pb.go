@@ -911,6 +911,7 @@ type GroupSnapshot struct {
 	Groups        []uint32               `protobuf:"varint,5,rep,packed,name=groups,proto3" json:"groups,omitempty"` // from the registry: those that are not retired
 	Revivals      uint64                 `protobuf:"varint,400,opt,name=revivals,proto3" json:"revivals,omitempty"`  // of all services in its table
 	Unloaded      []string               `protobuf:"bytes,401,rep,name=unloaded,proto3" json:"unloaded,omitempty"`   // its revived services that have yet to get their state
+	Deleted       []*ServiceSpace        `protobuf:"bytes,402,rep,name=deleted,proto3" json:"deleted,omitempty"`     // its deleted services that count toward a tenant's usage
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +991,13 @@ func (x *GroupSnapshot) GetRevivals() uint64 {
 func (x *GroupSnapshot) GetUnloaded() []string {
 	if x != nil {
 		return x.Unloaded
+	}
+	return nil
+}
+
+func (x *GroupSnapshot) GetDeleted() []*ServiceSpace {
+	if x != nil {
+		return x.Deleted
 	}
 	return nil
 }
@@ -1231,7 +1239,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x04rest\x18\xbd\x05 \x01(\v2\x19.google.protobuf.DurationR\x04rest\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\fR\aversionJ\x06\b\xbc\x05\x10\xbd\x05\"\xf9\x01\n" +
+	"\aversion\x18\x06 \x01(\fR\aversionJ\x06\b\xbc\x05\x10\xbd\x05\"\xaf\x02\n" +
 	"\rGroupSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x125\n" +
 	"\astreams\x18\x02 \x03(\v2\x1b.meridian.v1.StreamPositionR\astreams\x121\n" +
@@ -1239,7 +1247,8 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x06splits\x18\x04 \x03(\fR\x06splits\x12\x16\n" +
 	"\x06groups\x18\x05 \x03(\rR\x06groups\x12\x1b\n" +
 	"\brevivals\x18\x90\x03 \x01(\x04R\brevivals\x12\x1b\n" +
-	"\bunloaded\x18\x91\x03 \x03(\tR\bunloaded\"x\n" +
+	"\bunloaded\x18\x91\x03 \x03(\tR\bunloaded\x124\n" +
+	"\adeleted\x18\x92\x03 \x03(\v2\x19.meridian.v1.ServiceSpaceR\adeleted\"x\n" +
 	"\x0eStreamPosition\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x04R\x04sent\x12\"\n" +
@@ -1305,12 +1314,13 @@ var file_api_v1_backups_proto_depIdxs = []int32{
 	14, // 17: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
 	10, // 18: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
 	11, // 19: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	15, // 20: meridian.v1.BackupResponse.ClassesEntry.value:type_name -> meridian.v1.Class
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 20: meridian.v1.GroupSnapshot.deleted:type_name -> meridian.v1.ServiceSpace
+	15, // 21: meridian.v1.BackupResponse.ClassesEntry.value:type_name -> meridian.v1.Class
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }

@@ -110,7 +110,8 @@ func (s stock) check(o object) error {
 type index struct {
 	LogIndex uint64         `json:"log_index"`
 	Spaces   []serviceSpace `json:"spaces,omitempty"`
-	Chunks   []chunk        `json:"chunks"` // in order
+	Deleted  []serviceSpace `json:"deleted,omitempty"` // only for their usage. Earlier releases list none
+	Chunks   []chunk        `json:"chunks"`            // in order
 }
 
 // A serviceSpace is an apiv1.ServiceSpace.

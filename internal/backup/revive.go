@@ -51,6 +51,10 @@ type serviceName struct {
 
 // ReadCatalog reads a backup's indices.
 func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, error) {
+	return readCatalog(ctx, p, m, func(x *index) []serviceSpace { return x.Spaces })
+}
+
+func readCatalog(ctx context.Context, p place.Place, m *Manifest, spacesOf func(*index) []serviceSpace) (Catalog, error) {
 	catalog, reader := Catalog{}, &chunkReader{place: p}
 	code := &codeReader{reader: reader, read: map[string][]byte{}}
 	arriving, left := map[uint64]serviceName{}, map[uint64]Service{} // by move
@@ -68,7 +72,7 @@ func ReadCatalog(ctx context.Context, p place.Place, m *Manifest) (Catalog, erro
 		if g.Group != grid.Registry {
 			code.groups = append(code.groups, chunks[keyspace.Modules])
 		}
-		for _, s := range x.Spaces {
+		for _, s := range spacesOf(x) {
 			switch name, found := (serviceName{s.Service, s.Address}), (Service{s.Space, s.Epoch, chunks[s.Space], chunks[keyspace.Table], reader, code, false, nil}); {
 			case s.Service == 0:
 				left[s.Move] = found

@@ -246,6 +246,9 @@ func (u *upload) finish(ctx context.Context, x *index) (Group, error) {
 			g.Services++
 		}
 	}
+	for _, s := range u.group.snapshot.Deleted {
+		x.Deleted = append(x.Deleted, serviceSpace{s.Service, s.Address, s.Epoch, s.Move, store.SpaceID(s.Space)})
+	}
 	for _, c := range x.Chunks {
 		g.Bytes += int64(c.Bytes)
 	}

@@ -32,6 +32,8 @@ type revival struct {
 	loseCalls    bool
 	loss         *apiv1.BackupResponse
 	callees      map[grid.ServiceID]host.Counterpart // nil for a backup of the grid's own past: see host.ForeignCalls
+	from         place.Place
+	loaded       *backup.Manifest // once this run has loaded all services from it
 }
 
 func reviveCommand() *cobra.Command {
@@ -71,7 +73,11 @@ If the command is cut short, run it again. If the group can be brought back, do 
 			if err != nil {
 				return err
 			}
-			return offerTrust(ctx, r, clocksAreRight)
+			err = offerTrust(ctx, r, clocksAreRight)
+			if failure := v.restoreUsage(ctx); failure != nil { // last, so that no service waits for it
+				r.note("Warning: the usage of deleted services may be too low until you run this again: %v", failure)
+			}
+			return err
 		}),
 	}
 	f := cmd.Flags()
@@ -146,7 +152,9 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 				m.ID, "A revival that doesn't match its digest")
 		}
 		return advise(err, "Run this again to go on.")
-	} else if release(); resuming {
+	}
+	v.from, v.loaded = from, m
+	if release(); resuming {
 		return nil
 	}
 	return report(v.cmd, map[string]any{"revived": len(services), "backup": m.ID},

@@ -162,7 +162,7 @@ func (b *backups) describe() *apiv1.GroupSnapshot {
 		d.Streams = append(d.Streams, &apiv1.StreamPosition{Peer: uint32(u.Peer), Sent: u.Acked + uint64(len(u.Slices)), Acknowledged: u.Acked, Received: u.Received})
 	}
 	if a.host != nil {
-		d.Spaces = a.host.ServiceSpaces()
+		d.Spaces, d.Deleted = a.host.ServiceSpaces()
 		d.Revivals, d.Unloaded = a.host.Revivals()
 	} else {
 		d.Groups, _ = a.registry.Membership()

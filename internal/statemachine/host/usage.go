@@ -1,9 +1,18 @@
 package host
 
 import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
 	"meridian/internal/protocol/control"
+	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/wire"
+	"meridian/internal/statemachine/host/executor"
 	"meridian/internal/statemachine/host/record"
+	"meridian/internal/statemachine/machine"
 	"meridian/internal/storage/store"
 )
 
@@ -36,6 +45,44 @@ func (s *service) saveUsage() {
 		s.shard.scratch.Value = wire.Uint(wire.Uint(s.shard.scratch.Value[:0], u.calls), u.fuel)
 		u.stored = s.records.Write(usageKey, s.shard.scratch.Value, u.stored)
 	}
+}
+
+// inheritsUsage carries out a client's call if that gives a deleted service, whose records were lost with its group, the usage that
+// a backup has of it. It reports whether the call was one. It may be repeated, and lowers no count.
+func (w *shard) inheritsUsage(t *handler) bool {
+	s := t.service
+	if !s.standIn || string(t.message.Method) != grid.MethodRevive {
+		return false
+	}
+	value, isUsage := bytes.CutPrefix(t.message.Body, usagePageMark)
+	if !isUsage {
+		return false
+	}
+	r := wire.Read(value)
+	s.usage.calls, s.usage.fuel, s.unsaved = max(s.usage.calls, r.Uint()), max(s.usage.fuel, int64(r.Uint())), true
+	w.stateHash = machine.Mix(w.stateHash, xxh3.Hash(value))
+	w.verdict = executor.Decided
+	w.conclude(s, &t.asker, grid.Replied, nil)
+	return true
+}
+
+// usagePageMark begins the body of such a call. Every other page for grid.MethodRevive begins with the mark of PageFor.
+var usagePageMark = []byte("usage ")
+
+// A SavedUsage is a service's usage in a backup.
+type SavedUsage struct {
+	Calls uint64
+	CPU   time.Duration
+	Page  []byte // for grid.MethodRevive
+}
+
+// ReadUsage takes a pair of a service's space. It returns a negative order if the usage can only follow that, a positive one if it can only come before, and otherwise the usage.
+func ReadUsage(key, value []byte) (u SavedUsage, order int) {
+	if order = bytes.Compare(key, usageKey); order != 0 {
+		return u, order
+	}
+	r := wire.Read(value)
+	return SavedUsage{r.Uint(), timeOf(int64(r.Uint())), slices.Concat(usagePageMark, value)}, 0
 }
 
 // describeUsage answers for one tenant, or with no name for all.

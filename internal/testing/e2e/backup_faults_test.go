@@ -237,6 +237,50 @@ func TestTwoLostGroupsAreRevived(t *testing.T) {
 	u.prints("call visits2 get", "5")
 }
 
+// L5561.
+func TestARevivalKeepsTheUsageOfDeletedServices(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	usage := func() tenantUsage {
+		all := decoded[struct{ Tenants []tenantUsage }](u, "usage").Tenants[0]
+		all.Bytes = 0
+		return all
+	}
+	u.run("up --detach --groups 3 --replicas 1 --port 0")
+	u.run("tenant create acme")
+	u.run("deploy hoard --address acme:live,acme:before,acme:after --group 1")
+	u.run("deploy hoard --address acme:drained --group 2")
+	u.run("deploy hoard --address acme:elsewhere --group 0")
+	u.run("deploy hoard --class acme:carts --partitions 2 --group 1")
+	for _, address := range []string{"live", "before", "before", "after", "drained", "elsewhere", "carts@ann", "carts@bob"} {
+		u.run("call acme:%s add 5", address)
+	}
+	u.run("delete acme:before acme:drained acme:elsewhere")
+	u.run("delete --class acme:carts")
+	u.run("drain 0")
+	u.run("drain 2") // to group 1
+	u.run("drain 0 --undo")
+	u.run("backup backups")
+	want := usage()
+	u.run("delete acme:after")
+	u.fault("kill", "1")
+	for range 2 {
+		u.run("revive 1 backups --yes --resume")
+		if got := usage(); got != want || got.Calls != 8 {
+			t.Fatalf("the usage was %+v, and is %+v", want, got)
+		}
+	}
+	owner := strings.TrimSpace(u.run("token create ann --tenant acme --role deploy"))
+	if _, stderr, err := u.try(nil, "call acme:before $revive usage --token "+owner); err == nil || !strings.Contains(stderr, "operate") {
+		t.Errorf("a tenant's own page was answered with %v: %s", err, stderr)
+	}
+	u.fault("kill", "0")
+	u.fault("restart", "0")
+	if got := usage(); got != want {
+		t.Errorf("after a restart the usage is %+v, and was %+v", got, want)
+	}
+}
+
 func TestARestoreThatIsInterruptedInItsWaitLeavesNoData(t *testing.T) {
 	t.Parallel()
 	u, dir := newUser(t), filepath.Join(t.TempDir(), "restored")
