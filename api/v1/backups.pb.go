@@ -84,7 +84,7 @@ func (x SnapshotRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Step.Descriptor instead.
 func (SnapshotRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type BackupRequest struct {
@@ -99,6 +99,8 @@ type BackupRequest struct {
 	MaxAge        *durationpb.Duration `protobuf:"bytes,3,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
 	LostGroup     *uint32              `protobuf:"varint,801,opt,name=lost_group,json=lostGroup,proto3,oneof" json:"lost_group,omitempty"`    // asks what its revival must know
 	HoldsAnswers  bool                 `protobuf:"varint,802,opt,name=holds_answers,json=holdsAnswers,proto3" json:"holds_answers,omitempty"` // the command takes STEP_HOLD and STEP_RESUME. No other may begin a backup
+	Place         string               `protobuf:"bytes,804,opt,name=place,proto3" json:"place,omitempty"`                                    // names where the backup goes, in at most 256 bytes
+	Scheduled     bool                 `protobuf:"varint,805,opt,name=scheduled,proto3" json:"scheduled,omitempty"`                           // the command keeps running, so max_age holds for that place by itself too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,20 @@ func (x *BackupRequest) GetLostGroup() uint32 {
 func (x *BackupRequest) GetHoldsAnswers() bool {
 	if x != nil {
 		return x.HoldsAnswers
+	}
+	return false
+}
+
+func (x *BackupRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *BackupRequest) GetScheduled() bool {
+	if x != nil {
+		return x.Scheduled
 	}
 	return false
 }
@@ -471,15 +487,16 @@ type BackupStatus struct {
 	Last         *FinishedBackup        `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                                     // unset if none has finished
 	MaxAge       *durationpb.Duration   `protobuf:"bytes,4,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`                   // unset if there is no limit
 	WatchedSince *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=watched_since,json=watchedSince,proto3" json:"watched_since,omitempty"` // when the limit was first set
-	Overdue      bool                   `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`                              // only in a StatusResponse
+	Overdue      bool                   `protobuf:"varint,6,opt,name=overdue,proto3" json:"overdue,omitempty"`                              // the last, or a schedule's. Only in a StatusResponse
 	History      string                 `protobuf:"bytes,800,opt,name=history,proto3" json:"history,omitempty"`                             // names the grid since its last restore, or else since its first backup in format 27
 	Origins      []*BackupOrigin        `protobuf:"bytes,801,rep,name=origins,proto3" json:"origins,omitempty"`                             // the backups that it was restored from, oldest first
 	LastUnnamed  string                 `protobuf:"bytes,802,opt,name=last_unnamed,json=lastUnnamed,proto3" json:"last_unnamed,omitempty"`  // its last backup before its history had a name
 	// Until somebody vouches for the clocks, these run no call that has no era:
-	RestoreUnvouched  bool   `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"`      // all services
-	RevivedUnvouched  uint32 `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"`      // so many that were revived
-	EgressHeld        bool   `protobuf:"varint,690,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"`                        // it has been restored with allowed hosts, and sends them nothing until ResumeEgress
-	SuspendedUserKeys uint32 `protobuf:"varint,806,opt,name=suspended_user_keys,json=suspendedUserKeys,proto3" json:"suspended_user_keys,omitempty"` // see UserKey.suspended
+	RestoreUnvouched  bool              `protobuf:"varint,803,opt,name=restore_unvouched,json=restoreUnvouched,proto3" json:"restore_unvouched,omitempty"`      // all services
+	RevivedUnvouched  uint32            `protobuf:"varint,804,opt,name=revived_unvouched,json=revivedUnvouched,proto3" json:"revived_unvouched,omitempty"`      // so many that were revived
+	EgressHeld        bool              `protobuf:"varint,690,opt,name=egress_held,json=egressHeld,proto3" json:"egress_held,omitempty"`                        // it has been restored with allowed hosts, and sends them nothing until ResumeEgress
+	SuspendedUserKeys uint32            `protobuf:"varint,806,opt,name=suspended_user_keys,json=suspendedUserKeys,proto3" json:"suspended_user_keys,omitempty"` // see UserKey.suspended
+	Schedules         []*BackupSchedule `protobuf:"bytes,807,rep,name=schedules,proto3" json:"schedules,omitempty"`                                             // in the order of their first requests
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -605,6 +622,82 @@ func (x *BackupStatus) GetSuspendedUserKeys() uint32 {
 	return 0
 }
 
+func (x *BackupStatus) GetSchedules() []*BackupSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+// A BackupSchedule is watched by itself, or the backups of another would hide that it has died.
+type BackupSchedule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"` // only operators are told
+	MaxAge        *durationpb.Duration   `protobuf:"bytes,2,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`      // when the last backup in that place began, or else the watch
+	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"` // only in a StatusResponse
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSchedule) Reset() {
+	*x = BackupSchedule{}
+	mi := &file_api_v1_backups_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSchedule) ProtoMessage() {}
+
+func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_backups_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
+func (*BackupSchedule) Descriptor() ([]byte, []int) {
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BackupSchedule) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *BackupSchedule) GetMaxAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxAge
+	}
+	return nil
+}
+
+func (x *BackupSchedule) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *BackupSchedule) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 // A BackupOrigin says how much of an earlier history a restored grid shares.
 type BackupOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -617,7 +710,7 @@ type BackupOrigin struct {
 
 func (x *BackupOrigin) Reset() {
 	*x = BackupOrigin{}
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +722,7 @@ func (x *BackupOrigin) String() string {
 func (*BackupOrigin) ProtoMessage() {}
 
 func (x *BackupOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[5]
+	mi := &file_api_v1_backups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +735,7 @@ func (x *BackupOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupOrigin.ProtoReflect.Descriptor instead.
 func (*BackupOrigin) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupOrigin) GetBackup() *FinishedBackup {
@@ -687,7 +780,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +792,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[6]
+	mi := &file_api_v1_backups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +805,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -804,7 +897,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +909,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[7]
+	mi := &file_api_v1_backups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +922,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotResponse) GetLeads() bool {
@@ -918,7 +1011,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1023,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[8]
+	mi := &file_api_v1_backups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1036,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupSnapshot) GetIndex() uint64 {
@@ -1015,7 +1108,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_v1_backups_proto_msgTypes[9]
+	mi := &file_api_v1_backups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1120,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[9]
+	mi := &file_api_v1_backups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1133,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamPosition) GetPeer() uint32 {
@@ -1086,7 +1179,7 @@ type ServiceSpace struct {
 
 func (x *ServiceSpace) Reset() {
 	*x = ServiceSpace{}
-	mi := &file_api_v1_backups_proto_msgTypes[10]
+	mi := &file_api_v1_backups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1191,7 @@ func (x *ServiceSpace) String() string {
 func (*ServiceSpace) ProtoMessage() {}
 
 func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_backups_proto_msgTypes[10]
+	mi := &file_api_v1_backups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1204,7 @@ func (x *ServiceSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSpace.ProtoReflect.Descriptor instead.
 func (*ServiceSpace) Descriptor() ([]byte, []int) {
-	return file_api_v1_backups_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_backups_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceSpace) GetService() uint32 {
@@ -1153,7 +1246,7 @@ var File_api_v1_backups_proto protoreflect.FileDescriptor
 
 const file_api_v1_backups_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x15api/v1/services.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x02\n" +
+	"\x14api/v1/backups.proto\x12\vmeridian.v1\x1a\x15api/v1/services.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\x02\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x05begin\x18\x01 \x01(\tH\x00R\x05begin\x125\n" +
 	"\x06finish\x18\x02 \x01(\v2\x1b.meridian.v1.FinishedBackupH\x00R\x06finish\x12@\n" +
@@ -1161,7 +1254,9 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\amax_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12#\n" +
 	"\n" +
 	"lost_group\x18\xa1\x06 \x01(\rH\x01R\tlostGroup\x88\x01\x01\x12$\n" +
-	"\rholds_answers\x18\xa2\x06 \x01(\bR\fholdsAnswersB\x06\n" +
+	"\rholds_answers\x18\xa2\x06 \x01(\bR\fholdsAnswers\x12\x15\n" +
+	"\x05place\x18\xa4\x06 \x01(\tR\x05place\x12\x1d\n" +
+	"\tscheduled\x18\xa5\x06 \x01(\bR\tscheduledB\x06\n" +
 	"\x04stepB\r\n" +
 	"\v_lost_group\"R\n" +
 	"\x0eFinishedBackup\x12\x0e\n" +
@@ -1188,7 +1283,7 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.meridian.v1.ClassR\x05value:\x028\x01\"A\n" +
 	"\vLastUpgrade\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa1\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdd\x04\n" +
 	"\fBackupStatus\x12\x12\n" +
 	"\x04grid\x18\x01 \x01(\tR\x04grid\x12\x19\n" +
 	"\blast_cut\x18\x02 \x01(\x04R\alastCut\x12/\n" +
@@ -1203,7 +1298,13 @@ const file_api_v1_backups_proto_rawDesc = "" +
 	"\x11revived_unvouched\x18\xa4\x06 \x01(\rR\x10revivedUnvouched\x12 \n" +
 	"\vegress_held\x18\xb2\x05 \x01(\bR\n" +
 	"egressHeld\x12/\n" +
-	"\x13suspended_user_keys\x18\xa6\x06 \x01(\rR\x11suspendedUserKeys\"o\n" +
+	"\x13suspended_user_keys\x18\xa6\x06 \x01(\rR\x11suspendedUserKeys\x12:\n" +
+	"\tschedules\x18\xa7\x06 \x03(\v2\x1b.meridian.v1.BackupScheduleR\tschedules\"\xa6\x01\n" +
+	"\x0eBackupSchedule\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x122\n" +
+	"\amax_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x18\n" +
+	"\aoverdue\x18\x04 \x01(\bR\aoverdue\"o\n" +
 	"\fBackupOrigin\x123\n" +
 	"\x06backup\x18\x01 \x01(\v2\x1b.meridian.v1.FinishedBackupR\x06backup\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x10\n" +
@@ -1274,7 +1375,7 @@ func file_api_v1_backups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_backups_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_v1_backups_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_backups_proto_goTypes = []any{
 	(SnapshotRequest_Step)(0),     // 0: meridian.v1.SnapshotRequest.Step
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
@@ -1282,45 +1383,49 @@ var file_api_v1_backups_proto_goTypes = []any{
 	(*BackupResponse)(nil),        // 3: meridian.v1.BackupResponse
 	(*LastUpgrade)(nil),           // 4: meridian.v1.LastUpgrade
 	(*BackupStatus)(nil),          // 5: meridian.v1.BackupStatus
-	(*BackupOrigin)(nil),          // 6: meridian.v1.BackupOrigin
-	(*SnapshotRequest)(nil),       // 7: meridian.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),      // 8: meridian.v1.SnapshotResponse
-	(*GroupSnapshot)(nil),         // 9: meridian.v1.GroupSnapshot
-	(*StreamPosition)(nil),        // 10: meridian.v1.StreamPosition
-	(*ServiceSpace)(nil),          // 11: meridian.v1.ServiceSpace
-	nil,                           // 12: meridian.v1.BackupResponse.ClassesEntry
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*Class)(nil),                 // 15: meridian.v1.Class
+	(*BackupSchedule)(nil),        // 6: meridian.v1.BackupSchedule
+	(*BackupOrigin)(nil),          // 7: meridian.v1.BackupOrigin
+	(*SnapshotRequest)(nil),       // 8: meridian.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),      // 9: meridian.v1.SnapshotResponse
+	(*GroupSnapshot)(nil),         // 10: meridian.v1.GroupSnapshot
+	(*StreamPosition)(nil),        // 11: meridian.v1.StreamPosition
+	(*ServiceSpace)(nil),          // 12: meridian.v1.ServiceSpace
+	nil,                           // 13: meridian.v1.BackupResponse.ClassesEntry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*Class)(nil),                 // 16: meridian.v1.Class
 }
 var file_api_v1_backups_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.BackupRequest.finish:type_name -> meridian.v1.FinishedBackup
-	13, // 1: meridian.v1.BackupRequest.trust_clocks:type_name -> google.protobuf.Timestamp
-	14, // 2: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
-	13, // 3: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
+	14, // 1: meridian.v1.BackupRequest.trust_clocks:type_name -> google.protobuf.Timestamp
+	15, // 2: meridian.v1.BackupRequest.max_age:type_name -> google.protobuf.Duration
+	14, // 3: meridian.v1.FinishedBackup.began:type_name -> google.protobuf.Timestamp
 	5,  // 4: meridian.v1.BackupResponse.status:type_name -> meridian.v1.BackupStatus
-	13, // 5: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
+	14, // 5: meridian.v1.BackupResponse.now:type_name -> google.protobuf.Timestamp
 	4,  // 6: meridian.v1.BackupResponse.upgrades:type_name -> meridian.v1.LastUpgrade
-	12, // 7: meridian.v1.BackupResponse.classes:type_name -> meridian.v1.BackupResponse.ClassesEntry
-	14, // 8: meridian.v1.BackupResponse.wait:type_name -> google.protobuf.Duration
+	13, // 7: meridian.v1.BackupResponse.classes:type_name -> meridian.v1.BackupResponse.ClassesEntry
+	15, // 8: meridian.v1.BackupResponse.wait:type_name -> google.protobuf.Duration
 	2,  // 9: meridian.v1.BackupStatus.last:type_name -> meridian.v1.FinishedBackup
-	14, // 10: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
-	13, // 11: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
-	6,  // 12: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
-	2,  // 13: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
-	0,  // 14: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
-	14, // 15: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
-	9,  // 16: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
-	14, // 17: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
-	10, // 18: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
-	11, // 19: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
-	11, // 20: meridian.v1.GroupSnapshot.deleted:type_name -> meridian.v1.ServiceSpace
-	15, // 21: meridian.v1.BackupResponse.ClassesEntry.value:type_name -> meridian.v1.Class
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 10: meridian.v1.BackupStatus.max_age:type_name -> google.protobuf.Duration
+	14, // 11: meridian.v1.BackupStatus.watched_since:type_name -> google.protobuf.Timestamp
+	7,  // 12: meridian.v1.BackupStatus.origins:type_name -> meridian.v1.BackupOrigin
+	6,  // 13: meridian.v1.BackupStatus.schedules:type_name -> meridian.v1.BackupSchedule
+	15, // 14: meridian.v1.BackupSchedule.max_age:type_name -> google.protobuf.Duration
+	14, // 15: meridian.v1.BackupSchedule.since:type_name -> google.protobuf.Timestamp
+	2,  // 16: meridian.v1.BackupOrigin.backup:type_name -> meridian.v1.FinishedBackup
+	0,  // 17: meridian.v1.SnapshotRequest.step:type_name -> meridian.v1.SnapshotRequest.Step
+	15, // 18: meridian.v1.SnapshotRequest.hold:type_name -> google.protobuf.Duration
+	10, // 19: meridian.v1.SnapshotResponse.snapshot:type_name -> meridian.v1.GroupSnapshot
+	15, // 20: meridian.v1.SnapshotResponse.rest:type_name -> google.protobuf.Duration
+	11, // 21: meridian.v1.GroupSnapshot.streams:type_name -> meridian.v1.StreamPosition
+	12, // 22: meridian.v1.GroupSnapshot.spaces:type_name -> meridian.v1.ServiceSpace
+	12, // 23: meridian.v1.GroupSnapshot.deleted:type_name -> meridian.v1.ServiceSpace
+	16, // 24: meridian.v1.BackupResponse.ClassesEntry.value:type_name -> meridian.v1.Class
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_backups_proto_init() }
@@ -1340,7 +1445,7 @@ func file_api_v1_backups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_backups_proto_rawDesc), len(file_api_v1_backups_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

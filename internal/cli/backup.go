@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,7 +78,7 @@ docs/backups.md has the rest.`,
 }
 
 func (j backupJob) run(ctx context.Context, r *remote, to place.Place) error {
-	g := backedUp{remote: r}
+	g := backedUp{remote: r, place: placeName(to), scheduled: j.every > 0}
 	process.GiveWay()       // it may share a machine with nodes
 	debug.SetGCPercent(400) // its heap is small, and every page passes through it
 	if r.cmd.Flags().Changed("max-age") {
@@ -136,11 +138,20 @@ func (j backupJob) once(ctx context.Context, g backedUp, to place.Place) (whole 
 // backedUp is a backup.Grid.
 type backedUp struct {
 	*remote
-	maxAge *durationpb.Duration // or nil
+	maxAge    *durationpb.Duration // or nil
+	place     string
+	scheduled bool
+}
+
+// placeName is short text, whatever the path is. It keeps the end, where places differ most.
+func placeName(p place.Place) string {
+	const most = 256
+	name := p.String()
+	return strings.ToValidUTF8(name[max(0, len(name)-most):], "?")
 }
 
 func (g backedUp) Backup(ctx context.Context, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
-	q.MaxAge = g.maxAge
+	q.MaxAge, q.Place, q.Scheduled = g.maxAge, g.place, g.scheduled
 	return ask(ctx, g.remote, g.api.Backup, q)
 }
 
@@ -160,8 +171,15 @@ func backupLines(s *apiv1.BackupStatus) (lines []string) {
 	if last := s.GetLast(); last != nil {
 		lines = append(lines, printable(fmt.Sprintf("the last, %s, began %s ago", last.Id, durationText(max(0, time.Since(last.Began.AsTime()))))))
 	}
-	if s.GetOverdue() {
-		lines = append(lines, fmt.Sprintf("OVERDUE: there should be one that is at most %v old", s.MaxAge.AsDuration()))
+	const overdue = "OVERDUE: there should be one that is at most %v old"
+	late := slices.DeleteFunc(slices.Clone(s.GetSchedules()), func(w *apiv1.BackupSchedule) bool { return !w.Overdue })
+	for _, w := range late {
+		lines = append(lines, printable(fmt.Sprintf(overdue+" in %s", w.MaxAge.AsDuration(), cmp.Or(w.Place, "a schedule's place"))))
+	}
+	if len(late) > 0 {
+		lines = append(lines, `if that schedule was ended on purpose, take one backup to any place with "--max-age 0"`)
+	} else if s.GetOverdue() {
+		lines = append(lines, fmt.Sprintf(overdue, s.MaxAge.AsDuration()))
 	}
 	if s.GetEgressHeld() {
 		lines = append(lines, egressHeld)

@@ -127,6 +127,11 @@ func (s *Server) censorStatus(ctx context.Context, status *apiv1.StatusResponse)
 			g.Load.OverdueServices = c.overdue(g.Load.OverdueServices)
 		}
 	}
+	if !Caller(ctx).Role.Allows(token.Operate) {
+		for _, w := range status.Backups.GetSchedules() {
+			w.Place = ""
+		}
+	}
 	if Caller(ctx).Tenant == "" {
 		return status
 	}

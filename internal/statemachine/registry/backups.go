@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -20,8 +21,8 @@ const lastYear = 2200
 func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.BackupResponse, error) {
 	finished, maxAge, clock := q.GetFinish(), q.MaxAge.AsDuration(), q.GetTrustClocks()
 	switch {
-	case len(q.GetBegin()) > maxNameBytes || len(finished.GetId()) > maxNameBytes:
-		return nil, invalid("the name of a grid or a backup has at most %d bytes", maxNameBytes)
+	case len(q.GetBegin()) > maxNameBytes || len(finished.GetId()) > maxNameBytes || len(q.Place) > maxNameBytes:
+		return nil, invalid("the name of a grid, a backup or a place has at most %d bytes", maxNameBytes)
 	case maxAge < 0 || finished != nil && !finished.Began.IsValid():
 		return nil, invalid("a backup has a valid time, and its greatest age is not negative")
 	case clock != nil && (!clock.IsValid() || clock.Seconds < 0 || clock.AsTime().Year() > lastYear):
@@ -37,6 +38,7 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 		}
 		r.audit(c, 0, "watch-backups", "at most %v old", maxAge)
 	}
+	r.watchSchedules(q)
 	if q.GetBegin() != "" {
 		s.Grid, s.LastCut = cmp.Or(s.Grid, q.GetBegin()), s.LastCut+1
 		if s.History == "" { // so that this backup is told from those of any grid that an earlier release restores
@@ -64,6 +66,24 @@ func (r *Registry) backup(c *request.Command, q *apiv1.BackupRequest) (*apiv1.Ba
 	return response, nil
 }
 
+// maxSchedules is how many are watched. Beyond that, the one that was first is forgotten.
+const maxSchedules = 16
+
+// watchSchedules takes what a request says of its place. A limit of zero ends a schedule's own watch, and from any other command all of them.
+func (r *Registry) watchSchedules(q *apiv1.BackupRequest) {
+	s := r.state.Backups
+	own := func(w *apiv1.BackupSchedule) bool { return w.Place == q.Place }
+	if q.MaxAge != nil && q.MaxAge.AsDuration() == 0 {
+		s.Schedules = slices.DeleteFunc(s.Schedules, func(w *apiv1.BackupSchedule) bool { return !q.Scheduled || own(w) })
+	} else if i := slices.IndexFunc(s.Schedules, own); i >= 0 {
+		w := s.Schedules[i]
+		w.MaxAge, w.Since = cmp.Or(q.MaxAge, w.MaxAge), cmp.Or(q.GetFinish().GetBegan(), w.Since)
+	} else if q.Scheduled && q.MaxAge != nil {
+		s.Schedules = append(s.Schedules, &apiv1.BackupSchedule{Place: q.Place, MaxAge: q.MaxAge, Since: cmp.Or(q.GetFinish().GetBegan(), r.now())})
+		s.Schedules = s.Schedules[max(0, len(s.Schedules)-maxSchedules):]
+	}
+}
+
 // Membership returns the groups that are part of the grid, and those that have been.
 func (r *Registry) Membership() (groups, retired []uint32) {
 	for _, g := range r.state.Groups {
@@ -81,6 +101,7 @@ func (r *Registry) Restored(restore machine.Restore) {
 	r.state.Backups = cmp.Or(r.state.Backups, new(apiv1.BackupStatus))
 	s := r.state.Backups
 	s.History, s.Origins, s.Last = fmt.Sprint(int64(restore.At)), append(s.Origins, restore.Origin), restore.Origin.GetBackup()
+	s.Schedules = nil
 	for _, g := range r.state.Groups {
 		if signature, signed := restore.Retirements[g.Id]; signed {
 			g.Signature = signature

@@ -237,6 +237,38 @@ func TestTwoLostGroupsAreRevived(t *testing.T) {
 	u.prints("call visits2 get", "5")
 }
 
+// L5562.
+func TestALiveScheduleHidesNoDeadOne(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	schedule := func(place, maxAge string) (stop func()) {
+		cmd := exec.Command(gridtest.Binary(t), "backup", place, "--every", "1s", "--max-age", maxAge)
+		cmd.Dir = u.home
+		u.must(cmd.Start())
+		stop = sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+		t.Cleanup(stop)
+		u.waitUntil("it has taken a backup", func() bool {
+			listed, _, _ := u.try(nil, "backup list "+place)
+			return strings.Contains(listed, "finished") && !strings.Contains(listed, "no finished")
+		})
+		return stop
+	}
+	schedule("offsite", "2s")()
+	stop := schedule("nearby", "1h")
+	u.shows("status", "OVERDUE")
+	u.mentions("status", "offsite")
+	viewer := strings.TrimSpace(u.run("token create ann --role view"))
+	if status := u.run("status --json --token %s", viewer); strings.Contains(status, "offsite") || !strings.Contains(status, "overdue") {
+		t.Errorf("a viewer is told:\n%s", status)
+	}
+	stop()
+	u.run("backup nearby --max-age 0")
+	if status := u.run("status"); strings.Contains(status, "OVERDUE") {
+		t.Error(status)
+	}
+}
+
 // L5561.
 func TestARevivalKeepsTheUsageOfDeletedServices(t *testing.T) {
 	t.Parallel()
