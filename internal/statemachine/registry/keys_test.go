@@ -8,6 +8,7 @@ import (
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 )
 
 func switching(key string, on bool) *request.Command {
@@ -46,6 +47,39 @@ func TestOnlyOtherKeysPushAKeyOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateAfterItsKey sends a command, another that undoes it, more keys than are kept, and a copy of the first.
+func lateAfterItsKey(t *testing.T, placed bool) {
+	h, now := newHarness(t, false), new(apiv1.Autopilot)
+	first, second := switching("first", true), switching("second", false)
+	for i, c := range []*request.Command{first, second} {
+		if h.apply(nil); placed {
+			c.AsOf = uint64(i + 1)
+		}
+		must(0, h.do(c, now))(t)
+	}
+	var in machine.Inputs
+	for i := range defaults.Registry.MaxMemos.Get() {
+		other := addGroup(0)
+		other.Key = fmt.Sprint(i)
+		in = in.Request(h.request(other))
+	}
+	h.apply(in)
+	if err := h.do(first, now); err == nil && now.On {
+		t.Error("the late copy was carried out again")
+	}
+}
+
+func TestACopyThatOutlastsItsKeyUndoesNothingIfItHasItsSequence(t *testing.T) {
+	lateAfterItsKey(t, true)
+}
+
+func TestACopyThatOutlastsItsKeyIsNotCarriedOutAgain(t *testing.T) {
+	if knownbug.Open(t, "L5563", "carried out again") {
+		return
+	}
+	lateAfterItsKey(t, false)
 }
 
 func TestOldKeysAreForgotten(t *testing.T) {

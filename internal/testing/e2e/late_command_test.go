@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 
 	"meridian/internal/node/localgrid"
 	"meridian/internal/node/localgrid/gridtest"
+	"meridian/internal/testing/knownbug"
 )
 
 // heldInput is the standard input of these tests' commands, which "secret set" reads.
@@ -70,6 +72,34 @@ func TestACommandThatAProxyHeldUpDoesNotUndoTheNext(t *testing.T) {
 	answer := deliver()
 	if got := u.run("--token %s --endpoint %s autopilot", g.Token(), g.Gateways()[0]); got != want || !strings.Contains(answer, "has overtaken") {
 		t.Errorf("the late request was answered %q, and now:\n%s", answer, got)
+	}
+}
+
+// A program with a client of its own need not send the header.
+func TestALateChangeWithNoSequenceDoesNotUndoTheNext(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K6", "the autopilot is on again") {
+		return
+	}
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
+	u := newUser(t)
+	made := func(procedure, body string) *http.Request {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, g.Gateways()[0]+"/meridian.v1.Grid/"+procedure, strings.NewReader(body))
+		u.must(err)
+		r.Header = http.Header{"Authorization": {"Bearer " + g.Token()}, "Content-Type": {"application/json"}}
+		return r
+	}
+	deliver := func(r *http.Request) (state struct{ On bool }) {
+		response, err := http.DefaultClient.Do(r)
+		u.must(err)
+		defer response.Body.Close()
+		u.must(json.NewDecoder(response.Body).Decode(&state))
+		return state
+	}
+	held := made("SetAutopilot", `{"on": true}`)
+	deliver(made("SetAutopilot", `{"on": false}`))
+	if deliver(held); deliver(made("GetAutopilot", "{}")).On {
+		t.Error("the autopilot is on again")
 	}
 }
 
