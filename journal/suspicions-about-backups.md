@@ -13,6 +13,8 @@ Models that had written none of the code read it, and listed these without havin
 | A backup that hangs on its place keeps the replicas' snapshots for ever | It stops renewing them after half an hour without progress | `backup`: `TestABackupThatStandsStillLetsItsSnapshotsGo` |
 | Two lost groups that both own services can't be revived, since each retirement waits for the other group | A silent group that has been condemned is passed over, and counts as one that doesn't know. The rest was [S1023](bugs/S1023-two-lost-groups-and-a-later-table.md) | `e2e`: `TestTwoLostGroupsAreRevived` |
 | Two runs of `revive` mix their backups | See [L1890](bugs/L1890-two-revivals-loaded-different-backups.md) | `e2e`: `TestOnlyOneOfTwoRevivalsLoadsItsBackup` |
+| `usage` loses a deleted service's calls when its group is revived | See [L5561](bugs/L5561-a-revival-lost-deleted-services-usage.md) | `e2e`: `TestARevivalKeepsTheUsageOfDeletedServices` |
+| A schedule that runs hides one that has died | See [L5562](bugs/L5562-a-live-schedule-hid-a-dead-one.md) | `e2e`: `TestALiveScheduleHidesNoDeadOne` |
 | A full bucket stops `revive`, which can't write its mark | It warns and goes on. At first it did so only for status 507: see [S1146](bugs/S1146-a-full-s3-server-stopped-a-revival.md) | `place`: `TestAFullBucketIsLikeAFullDisk` |
 
 ## Ruled out, by reading today's code
@@ -33,8 +35,6 @@ Models that had written none of the code read it, and listed these without havin
 - Nothing checks that the old grid has stopped before a restore, and [little for how long](bugs/L1320-a-restore-cannot-tell-when-its-grid-stopped.md). A backup has neither its addresses nor its keys.
 - A place keeps deleted values until their part is stored whole again, or until `--full` and a prune. Backups are not encrypted.
 - `restore` and `prune` go by the order of a place's backups, whatever their histories. They have no grid to ask. So a restored copy that runs beside its original needs a place of its own.
-- A grid has one `--max-age` and one last backup, so a schedule that runs hides one that has died. A backup to a second place took the first one's line in `status`. The registry knows no places, and the manual says so.
-- `usage` loses a deleted service's calls when its group is revived, though the backup has them: 21 became 1. tenants.md says so.
 
 ## Seen once, and not traced
 

@@ -32,6 +32,8 @@ Models that tested the product, and had written none of it, left these with no s
 |---|---|
 | A reject outgrows nginx's 4 KiB of headers over gRPC | 1 KiB becomes at most 3 KiB. Connect sends no second copy for an error that has no details. |
 | An interrupted `move X --to G`, run again, exits with 1 | It does, on real processes, but moves nothing twice and says truly that the service is on its way or has arrived. `--key` and plans are for scripts that run twice. An intent for every move would make the next one report an order that has been cancelled since. |
+| A gateway that has not heard of a new group may call a rollout done | The command corrects its list by the registry's: `TestTheRegistrySaysWhichGroupsTakePart`, in `rollout`. |
+| `busy` from a group that has lost its majority is said of a call that runs | The router refuses only a call with no open attempt. In 13 floods of 12,000 calls, 11,331 were told `busy`, and no refused one ran: `TestNoCallOfAFloodRunsThatWasRefusedForAGroupWithoutItsMajority`, in `sim`. |
 | A revived service answers `bad_stamp` to a late era | It answers `expired`: `TestALateEraExpiresAtARevivedService`, in `sim`. |
 
 ## Real by reading, and not mended
@@ -47,8 +49,6 @@ None of these loses a call or gives a wrong reply.
 
 - Over 2,048 refused uploads at once may cost a proxy its connection.
 - An abandoned call with no identity that runs after its acknowledgement may keep its reply for 5 minutes.
-- A hub that has not heard of a new group may call a rollout done. A gateway now learns the members before it stages one.
-- `busy` for a group that has lost its majority. It didn't show with 30 small calls: `TestNoCallRunsThatWasRefusedForAGroupWithoutItsMajority`, in `sim`. A flood was not tried.
 - Each seen once, and not traced: a rollout of over 100 s, a follower that caught up for 45 s, a bare majority that waited out a slow disk, and the lead offered to a follower that got no entries.
 - Pages that shared a token with Go pipelines got only `rate_limited`, 20 to 45 s after some faults. Two callers still did after the fix of [P946](bugs/P946-resends-used-up-a-rate.md). A pipeline that is slowed leaves none of the rate to others, and resends after quick refusals count toward it. That cause was not isolated.
 - Each seen once by a model that tested clients, and not traced:

@@ -11,4 +11,4 @@ so the gateway must take both or refuse both. Refusing all requests without the 
 
 **What it costs.** One more request for each such change, which counts toward the token's rate.
 
-**The test.** `TestEachChangeSaysAsOfWhenItWasAskedFor` in `client`.
+**The tests.** `TestEachChangeSaysAsOfWhenItWasAskedFor` in `client`. `TestALateChangeWithNoSequenceDoesNotUndoTheNext`, in `e2e`, shows what is left, and is expected to fail.

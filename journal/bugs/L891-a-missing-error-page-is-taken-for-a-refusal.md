@@ -8,6 +8,9 @@
 
 **The cost.** A proxy that passes only some procedures gives `UNAVAILABLE` for the others, so a command waits for its timeout.
 
-**What is left.** A client's first request at an address can't tell this from a wrong address, and is still told that it was refused.
+**The first request.** That can't tell this from a wrong address, and was still told that it was refused. With a second gateway it was sent again, so a call with no identity could run twice.
+Now only a procedure that reads takes such a status for a wrong address. A program whose first request is a change gets `UNAVAILABLE` there, and its next goes to the next gateway.
+A probe before the change would spare it that, but would cost a round trip and some of the token's rate, and would fail at a proxy that passes only some procedures.
 
-**The test.** `TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged`, in `client`.
+**The tests.** `TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged` and `TestAFirstChangeThatMeetsAnErrorPageIsInDoubt`, in `client`.
+`TestAProxysAnswerIsNotTakenForTheGrids` had demanded a refusal for a first change that meets a 404, which is this bug. It now demands `UNAVAILABLE` in that one case.

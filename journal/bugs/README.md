@@ -13,6 +13,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
 - [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
 - [L981](L981-a-rollback-kept-a-lost-entrys-word.md): a rollback kept what a lost entry had called verified.
+- [L5564](L5564-one-replica-answers-a-query.md): one replica with faulty memory gives a query a wrong result.
 - [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
 
 ## A delta believed what it couldn't check, or was weaker than a replay
@@ -329,6 +330,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L807](L807-an-upgrade-run-again-migrates-twice.md): an upgrade that is run again migrates twice.
 - [L809](L809-one-fetch-from-a-page-runs-twice.md): one `fetch` from a page ran twice.
 - [L810](L810-a-browser-is-told-refusal-for-a-call-that-ran.md): in a browser, the TypeScript client reported a refusal for a call that had run.
+- [L5563](L5563-a-copy-that-outlasts-its-key.md): a command's copy is carried out again once its key is forgotten.
 - [L933](L933-a-revived-service-migrates-twice.md): a revived service migrates twice.
 - [L1142](L1142-a-migration-from-before-the-rollout.md): a migration from before the rollout ran again.
 - [L1032](L1032-a-revived-service-skips-a-migration-after-a-rollback.md): a revived service skips a migration after a rollback.
@@ -367,6 +369,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [a backup in a revival](../a-backup-in-a-revival.md): a schedule pruned the backup from which services were being revived.
 - [reviving across a migration](../reviving-across-a-migration.md): a revived service got its latest code with its old data.
 - [K6](K6-a-delayed-request-undoes-a-later-one.md): a program's delayed request can undo its later one.
+- [L5560](L5560-a-late-allow-undid-a-deny.md): a late `egress allow` undid a `deny`, and a late `secret set` put an old secret back.
 - [K7](K7-two-machines-of-one-generation.md): two machines could run as one replica.
 - [K52](K52-a-refused-command-leaves-its-signature.md): a refused command leaves its signature behind.
 - [P916](P916-a-certificate-that-is-not-yet-valid.md): a certificate that was not yet valid looked like a silent grid.
@@ -559,6 +562,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L2024](L2024-cut-headers-passed-for-an-empty-reply.md): in Chromium, a response that broke off in its headers passed for an empty reply.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
+- [L5562](L5562-a-live-schedule-hid-a-dead-one.md): a live schedule of backups hid a dead one.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
 - [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
 - [H808](H808-last-words-went-to-another-tenant.md): a line of a private log went to another tenant.
@@ -677,6 +681,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L4020](L4020-lose-calls-garbled-a-context.md): `revive --lose-calls` garbled the context of a call to an instance.
 - [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
 - [L5441](L5441-a-revived-class-skips-a-lost-migration.md): a wholly revived class could still skip a lost migration.
+- [L5561](L5561-a-revival-lost-deleted-services-usage.md): a revival lost the usage of deleted services, though the backup had it.
 
 ## An error was taken for proof of its cause
 
