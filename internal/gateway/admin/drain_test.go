@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -45,5 +47,32 @@ func TestADrainIsNotSafeWhileTheRegistryWouldRefuseToRetire(t *testing.T) {
 			return state.Safe || state.WaitingFor[0] == "it to be drained again"
 		})
 		eventually(t, "a new drain calls it safe", func() bool { return ask(t, d.Drain, &apiv1.DrainRequest{Group: group}).Safe })
+	}
+}
+
+// P5565: the drain is undone while its gateway waits for another group, which then answers. The waits try each of the gateway's steps.
+func TestADrainThatIsUndoneDuringItsChecksIsNotSafe(t *testing.T) {
+	t.Parallel()
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 1})
+	d, other := operatorAt(g, 0), g.Group(2)[0]
+	for wait := 300 * time.Millisecond; wait < 2*time.Second; wait += 500 * time.Millisecond {
+		if err := other.Pause(); err != nil {
+			t.Fatal(err)
+		}
+		safe := make(chan bool, 1)
+		go func() {
+			response, err := d.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
+			safe <- err == nil && response.Msg.Safe
+		}()
+		eventually(t, "the group is closed", func() bool {
+			return slices.ContainsFunc(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups, (*apiv1.Group).GetDraining)
+		})
+		time.Sleep(wait)
+		ask(t, d.Drain, &apiv1.DrainRequest{Group: 1, Undo: true})
+		if err := other.Resume(); err != nil {
+			t.Fatal(err)
+		} else if <-safe {
+			t.Errorf("undone after %v, the group is called safe to retire", wait)
+		}
 	}
 }

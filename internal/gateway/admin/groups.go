@@ -283,8 +283,15 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 		return nil, err
 	}
 	response.Services, response.WaitingFor = s.keepsGroup(ctx, survey, r.Msg.Group)
-	if len(response.WaitingFor) == 0 && !slices.Contains(survey.Drained, r.Msg.Group) { // it has a deleted service, or has been opened since
-		response.WaitingFor = []string{"it to be drained again"}
+	if len(response.WaitingFor) == 0 {
+		after, err := s.survey(ctx, false, queryTimeout) // the groups may have taken seconds to answer
+		if err != nil {
+			return nil, err
+		}
+		closed := slices.ContainsFunc(after.Groups, func(g *apiv1.Group) bool { return g.Group == r.Msg.Group && g.Draining })
+		if !slices.Contains(survey.Drained, r.Msg.Group) || !closed { // it has a deleted service, or has been opened since
+			response.WaitingFor = []string{"it to be drained again"}
+		}
 	}
 	response.Safe = len(response.WaitingFor) == 0
 	return connect.NewResponse(response), nil
