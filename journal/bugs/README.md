@@ -391,6 +391,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4321](P4321-a-replacement-could-not-start-beside-a-larger-group.md): a replacement could not start once a group had another size.
 - [P4322](P4322-revive-chose-a-smaller-group.md): `revive` put a service on a smaller group, though a large one had room.
 - [P5042](P5042-a-waiting-drain-undid-its-undoing.md): a `drain` that was still waiting closed its group again after `drain --undo`.
+- [P5565](P5565-an-undone-drain-was-called-safe.md): `drain` called a group safe to retire after `drain --undo` had returned.
 - [S5041](S5041-up-met-the-foundings-of-a-killed-up.md): `up` met the foundings of a killed `up`.
 - [S4119](S4119-a-classes-import-could-not-be-run-again.md): a class's import could not be run again once an instance had changed.
 - [L5440](L5440-a-rerun-in-two-commands.md): going forward after an undo, in two commands, migrated twice.
