@@ -49,7 +49,7 @@ var fixed = map[string]string{
 	"queries': a unit, a weight, a price, a check, or the size of a cache": `router.takeResult router.maxLenders router.trouble router.deepQueue replica.count
 		replica.maxQueryFuel queries.queryBytes queries.waitPerGrace queries.longestGrace queries.stintsPerFrame queries.restPerRun queries.reserveShare queries.maxSpareFrames queries.idleTime queries.leastBytes`,
 	"topics': a layout, a price, or a weight":                      `fanout.markBytes fanout.maxDoublings host.half topics.MaxKeyBytes topics.trimBytes topics.eventBytes`,
-	"the pace of modules, which are a few bytes in the simulation": `registry.timePerModuleByte registry.moduleBurst`,
+	"the pace of modules, which are a few bytes in the simulation": `registry.timePerModuleByte registry.moduleBurst registry.modulesAhead registry.compilerPatience`,
 	"a real core's, of which the simulation has none":              `host.yieldWork`,
 	"a lease's, which only real gateways have":                     `router.renewals`,
 	"the autopilot's, which only scenarios run":                    `registry.budgetPeriod registry.longestSpell registry.slownessLasts registry.defaultStagedBytes registry.newAutopilot`,

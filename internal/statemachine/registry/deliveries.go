@@ -9,18 +9,21 @@ import (
 	"meridian/internal/statemachine/registry/record"
 )
 
-// A module passes through its group's log, and holds up the calls behind it for some milliseconds. An order may need hundreds.
-// So a group is sent them at a pace, which is still several times that of its compiler. Small ones go together.
+// A module passes through its group's log, which holds up the calls behind it and costs the leader a copy for each follower. An order may need
+// hundreds. So a group is sent them at a pace, and no sooner than its compiler needs them. Small ones go together.
 const (
 	timePerModuleByte = 64 * time.Nanosecond // 15 MiB a second
 	moduleBurst       = 16 * time.Millisecond
+	// While a group has yet to compile modulesAhead, the next waits up to compilerPatience longer. One that never compiles thus stops no other.
+	modulesAhead     = 2
+	compilerPatience = time.Second
 )
 
 // sendModule sends a module to a group, once: now, or when its turn comes.
 func (r *Registry) sendModule(group uint32, hash []byte) {
 	g := r.group(group)
 	if i, sent := findDelivery(g, hash); !sent {
-		g.Modules = slices.Insert(g.Modules, i, &record.Delivery{Hash: hash, Queued: true})
+		g.Modules = slices.Insert(g.Modules, i, &record.Delivery{Hash: hash, QueuedAt: max(r.state.Clock, 1)})
 		r.deliverTo(g)
 	}
 }
@@ -39,19 +42,37 @@ func (r *Registry) deliverModules() grid.Time {
 // deliverTo sends a group the modules that are due, and returns when the next is.
 // ModulesBusyUntil is the clock at which all that were sent will have had their time. It is 0 only if none is queued.
 func (r *Registry) deliverTo(g *record.Group) grid.Time {
-	for _, d := range g.Modules {
-		if !d.Queued {
-			continue
+	for {
+		d, compiling := nextDelivery(g)
+		if d == nil {
+			break
 		}
-		if wait := -r.since(g.ModulesBusyUntil) - moduleBurst; wait > 0 {
+		key, module := record.NamedKey(record.ModuleKeys, d.Hash), new(record.Module)
+		r.records.Get(key, module)
+		takes, wait := time.Duration(module.Bytes)*timePerModuleByte, -r.since(g.ModulesBusyUntil)-moduleBurst
+		if compiling >= modulesAhead && takes > moduleBurst {
+			wait += compilerPatience
+		}
+		if wait > 0 && g.ModulesBusyUntil != 0 {
 			return r.env.Now.Add(min(wait, r.limits.TickEvery.Get()))
 		}
-		code := r.records.GetLong(record.NamedKey(record.ModuleKeys, d.Hash))
-		r.tell(g.Id, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: d.Hash, Code: code}}})
-		d.Queued, g.ModulesBusyUntil = false, max(g.ModulesBusyUntil, r.state.Clock)+int64(len(code))*int64(timePerModuleByte)
+		r.tell(g.Id, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: d.Hash, Code: r.records.GetLong(key)}}})
+		d.QueuedAt, g.ModulesBusyUntil = 0, max(g.ModulesBusyUntil, r.state.Clock)+int64(takes)
 	}
-	if g.ModulesBusyUntil <= r.state.Clock {
+	if r.since(g.ModulesBusyUntil) >= compilerPatience {
 		g.ModulesBusyUntil = 0
 	}
 	return grid.Never
+}
+
+// nextDelivery returns the one that has waited longest, if any, and how many the group has been sent and has yet to compile.
+func nextDelivery(g *record.Group) (next *record.Delivery, compiling int) {
+	for _, d := range g.Modules {
+		if d.QueuedAt == 0 && !d.Ready && !d.Dropping {
+			compiling++
+		} else if d.QueuedAt != 0 && (next == nil || d.QueuedAt < next.QueuedAt) {
+			next = d
+		}
+	}
+	return next, compiling
 }

@@ -186,7 +186,7 @@ func (r *Registry) dropModules(g *record.Group, unwanted func(hash []byte) bool)
 	for _, d := range g.GetModules() {
 		if !d.Dropping && unwanted(d.Hash) {
 			r.sendRows() // the group has to hear first why it no longer needs the module
-			d.Ready, d.Queued, d.Dropping = false, false, true
+			d.Ready, d.QueuedAt, d.Dropping = false, 0, true
 			r.tell(g.Id, &control.Message{Kind: &control.Message_DropModule{DropModule: &control.DropModule{Hash: d.Hash}}})
 		}
 	}

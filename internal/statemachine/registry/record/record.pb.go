@@ -717,8 +717,8 @@ type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"` // it has been taken back, and the group has yet to say that it is gone
-	Queued        bool                   `protobuf:"varint,5140,opt,name=queued,proto3" json:"queued,omitempty"`  // it has yet to be sent: see registry/deliveries.go
+	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`                    // it has been taken back, and the group has yet to say that it is gone
+	QueuedAt      int64                  `protobuf:"varint,5140,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"` // the clock, if it has yet to be sent: see registry/deliveries.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,11 +774,11 @@ func (x *Delivery) GetDropping() bool {
 	return false
 }
 
-func (x *Delivery) GetQueued() bool {
+func (x *Delivery) GetQueuedAt() int64 {
 	if x != nil {
-		return x.Queued
+		return x.QueuedAt
 	}
-	return false
+	return 0
 }
 
 // A Module is one that the registry holds.
@@ -2403,12 +2403,12 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x0epilot_ended_at\x18\x96\x05 \x01(\x03R\fpilotEndedAt\x12\x1b\n" +
 	"\bslowness\x18\x97\x05 \x01(\x01R\bslowness\x12 \n" +
 	"\vslowness_at\x18\x98\x05 \x01(\x03R\n" +
-	"slownessAt\"i\n" +
+	"slownessAt\"n\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\x12\x17\n" +
-	"\x06queued\x18\x94( \x01(\bR\x06queued\"~\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\x12\x1c\n" +
+	"\tqueued_at\x18\x94( \x01(\x03R\bqueuedAt\"~\n" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
