@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"meridian/internal/platform/process"
 )
 
 // A node never compiles in its own process. A compiler takes a second and up to a gigabyte, can't be made to give way
@@ -32,7 +34,7 @@ type order struct {
 	// Check asks for a verdict: see CheckApart. Otherwise the child builds the module for its parent.
 	Check          bool
 	MaxMachineCode int
-	// A child that has been demoted gives up if it starves, once this much time has passed since it began. Others have no Patience.
+	// A child that has been demoted gives up if it starves, once this much time has passed since it began. Until then it leaves some of the machine idle. Others have no Patience.
 	Patience time.Duration
 	Began    time.Time
 }
@@ -160,9 +162,10 @@ func (o order) serve() error {
 	return e.serveBuild(code, os.Stdout)
 }
 
-// watch returns when the process has used more than it may, or starves, or its parent has gone.
+// watch returns when the process has used more than it may, or starves, or its parent has gone. It also has the process rest.
 func (o order) watch(parent int) error {
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	var restraint process.Restraint
 	for ; os.Getppid() == parent; time.Sleep(watchEvery) {
 		if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > o.Bytes {
 			return compilerError{fmt.Errorf("it takes more than %d MiB to compile", o.Bytes>>20)}
@@ -170,7 +173,9 @@ func (o order) watch(parent int) error {
 		if processorTime() > o.Total {
 			return compilerError{fmt.Errorf("it takes more than %v to compile", o.Total)}
 		}
-		if waited := time.Since(o.Began); o.Patience > 0 && waited > o.Patience && starvedShare*processorTime() < waited {
+		if waited := time.Since(o.Began); waited <= o.Patience {
+			restraint.Rest(processorTime())
+		} else if o.Patience > 0 && starvedShare*processorTime() < waited {
 			return errStarved
 		}
 	}

@@ -2,6 +2,8 @@
 
 package process
 
+import "time"
+
 // RunInBackground does nothing here.
 func RunInBackground() {}
 
@@ -9,6 +11,8 @@ func RunInBackground() {}
 func RunApart() {}
 
 func runInSpareTime() {}
+
+func holdProcessor(time.Duration) {}
 
 // GiveWay does nothing but on Linux.
 func GiveWay() {}

@@ -2,8 +2,8 @@ package registry
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -45,29 +45,68 @@ func TestAModuleMayWaitItsTurnForAsLongAsItsGroupCompilesOthers(t *testing.T) {
 	}
 }
 
-// They pass through the destination's log, in front of its calls (S4100).
+// They pass through the destination's log, in front of its calls (S4100, S5206).
 func TestAnOrdersModulesAreSentOneAtATime(t *testing.T) {
-	h := newHarness(t, true)
-	h.found(2, 0)
-	order := new(apiv1.OrderRequest)
-	for i := range 4 {
-		must(0, h.do(deployOne(fmt.Sprint("s", i), 0, bytes.Repeat([]byte{byte(i)}, 2<<20)), nil))(t)
-		order.Moves = append(order.Moves, &apiv1.Placement{Address: fmt.Sprint("s", i), Group: 1})
-		h.pass(time.Second)
-	}
-	h.told = nil
-	h.apply(machine.Inputs(nil).Request(h.request(orderOf(&request.Order{Request: order}))))
-	for _, want := range []int{1, 2, 3, 4, 4} {
-		h.acknowledge()
-		sent := map[string]int{}
-		for _, m := range h.told {
-			if m.GetModule() != nil {
-				sent[string(m.GetModule().Hash)]++
+	for name, c := range map[string]struct {
+		compilesEvery int   // so many steps
+		sent          []int // after each
+	}{
+		"the group has them in its cache": {1, []int{1, 2, 3, 4, 4}},
+		"it compiles them":                {4, []int{1, 2, 2, 2, 3, 3, 3, 3, 4, 4}},
+		"its compiler is stuck":           {100, []int{1, 2, 2, 2, 2, 2, 2, 2, 2, 3, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, true)
+			h.found(2, 0)
+			order := new(apiv1.OrderRequest)
+			for i := range 4 {
+				must(0, h.do(deployOne(fmt.Sprint("s", i), 0, bytes.Repeat([]byte{byte(i)}, 2<<20)), nil))(t)
+				order.Moves = append(order.Moves, &apiv1.Placement{Address: fmt.Sprint("s", i), Group: 1})
+				h.pass(time.Second)
 			}
-		}
-		if len(sent) != want || slices.Max(slices.Collect(maps.Values(sent))) > 1 {
-			t.Fatalf("%d modules have been sent, want %d, each once", len(sent), want)
-		}
-		h.pass(140 * time.Millisecond)
+			h.told = nil
+			h.apply(machine.Inputs(nil).Request(h.request(orderOf(&request.Order{Request: order}))))
+			for step, want := range c.sent {
+				h.acknowledge()
+				sent := h.modulesSent()
+				if distinct := slices.Compact(slices.Sorted(slices.Values(sent))); len(sent) != want || len(distinct) != want {
+					t.Fatalf("after step %d, %d modules have been sent, want %d, each once", step, len(sent), want)
+				}
+				if h.pass(140 * time.Millisecond); (step+1)%c.compilesEvery == 0 {
+					h.apply(h.slice(nil, 1, moduleReady([]byte(sent[min(step/c.compilesEvery, len(sent)-1)]))))
+				}
+			}
+		})
 	}
+}
+
+func TestModulesAreSentInTheOrderInWhichTheyWereWanted(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(1, 0)
+	h.told = nil
+	var wanted []string
+	for i := range 6 {
+		code := bytes.Repeat([]byte{byte(i)}, 2<<20)
+		hash := sha256.Sum256(code)
+		wanted = append(wanted, string(hash[:]))
+		h.apply(machine.Inputs(nil).Request(h.request(deployOne(fmt.Sprint("s", i), 0, code))))
+		h.pass(time.Millisecond)
+	}
+	for range wanted {
+		h.acknowledge()
+		h.pass(2 * time.Second)
+	}
+	if sent := h.modulesSent(); !slices.Equal(sent, wanted) {
+		t.Errorf("got %.2x, want %.2x", sent, wanted)
+	}
+}
+
+// modulesSent returns their hashes.
+func (h *harness) modulesSent() (hashes []string) {
+	for _, m := range h.told {
+		if m.GetModule() != nil {
+			hashes = append(hashes, string(m.GetModule().Hash))
+		}
+	}
+	return hashes
 }
