@@ -18,6 +18,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [tables-in-one-pass](tables-in-one-pass.md): halving what a copy costs with our own writer of tables, and why no files are sent.
 - [mid-sized-copies](mid-sized-copies.md): one table and one reading for a copy of a few MiB, compactions that wait for moves, and what bounds a large copy.
 - [passing-pages-on](passing-pages-on.md): a source sends each byte once, and the destination's followers pass it on.
+- [a-large-copy-on-small-machines](a-large-copy-on-small-machines.md): what a MiB costs a machine of two cores, stripes from all followers, and a thread that writes.
 - [past-the-page-cache](past-the-page-cache.md): why a copy is neither written directly nor compressed.
 - [a-large-moves-two-stalls](a-large-moves-two-stalls.md): opening a copy's tables before its takeover, and touching memory before its mirror.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.
@@ -132,6 +133,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 - [own-back-end](own-back-end.md): a compiler of our own, which halves a handler: why it was taken out, and the check of its code that brought it back.
 - [compiling-apart](compiling-apart.md): a child with a low priority compiles, and modules are sent one at a time.
+- [at-the-limits](at-the-limits.md): an order at far more load, with slow machines, and with a hundred modules.
 - [many-modules](many-modules.md): hundreds of modules in a group: mapped code, a shared image, a budget, and what cold code costs.
 - [cold-modules](cold-modules.md): where that cost lies, and what layout, prefetching, the order of turns and longer entries each took off it.
 - [loaded-modules](loaded-modules.md): keeping more modules busy than fit in memory, with no neighbour waiting for a load.

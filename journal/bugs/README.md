@@ -956,6 +956,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P2680](P2680-a-clock-a-little-behind-hid-a-calls-entry.md): a leader whose clock was a little behind left a slow call unexplained.
 - [P5204](P5204-a-kill-waited-for-the-next-process.md): the kill of a local node waited for its next process.
 - [P5205](P5205-a-power-cut-in-a-test-could-hang.md): a test that cuts the power could hang.
+- [S5206](S5206-new-code-filled-a-busy-leader.md): new code filled a busy group's leader.
 
 ## Suspicions, and what became of each
 
