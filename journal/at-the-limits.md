@@ -38,7 +38,7 @@ With 30 modules, on other machines, one run each:
 | **modules are sent as the compiler needs them** | 0.0 | 768 ms, in a run whose waits were twice as long before the order | 25.4 |
 | **and the compiler has a third of a core** | 0.3 to 0.5 | 376 ms | 50.8 |
 
-The compiler now goes down to a third only while less than a fifth of its machine is idle (`process/restraint.go`). So new code takes twice as long to reach a busy group, and no longer on a quiet one.
+The compiler now goes down to a third only while less than a fifth of its machine is idle (`process/restraint.go`). So new code takes twice as long to reach a busy group, and hardly longer on a quiet one. That rule was not timed: the run had a fixed third.
 The last run still had a wait of 1.5 s, in the second group, which changed its leader twice around the hottest service's takeover.
 
 **What is left.** A module is still one entry, whose 15 MB hold up the leader's other frames.
