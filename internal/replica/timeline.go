@@ -125,7 +125,7 @@ func (t *applyTimes) Late(service grid.ServiceID, late time.Duration) {
 
 // readTimeline answers on a lane of its own, which waits neither for calls nor for the disk.
 func (r *Replica) readTimeline(q *control.TimelineQuestion, done func(*control.Report)) {
-	query := timeline.Query{From: grid.Time(q.From), To: grid.Time(q.To), SlowCalls: q.SlowCalls}
+	query := timeline.Query{From: grid.Time(q.From), To: grid.Time(q.To), SlowCalls: q.SlowCalls, GiveTurn: func() { world.GiveTurn(r.world) }}
 	for _, id := range q.Services {
 		query.Services = append(query.Services, grid.ServiceID(id))
 	}

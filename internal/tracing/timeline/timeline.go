@@ -225,6 +225,8 @@ type Query struct {
 	Services []grid.ServiceID // spans of other services are left out
 	// SlowCalls asks for the slow calls to and from the services, and what else Waits takes, in place of all other spans.
 	SlowCalls bool
+	// GiveTurn, if set, is called before each block of spans is read. An order of thousands of moves leaves milliseconds of them.
+	GiveTurn func()
 }
 
 // MaxAnswerBytes bounds the answer to a query. The latest spans are left out of a longer one.
@@ -245,6 +247,9 @@ func (r *Recorder) Read(q Query) []byte {
 		for _, b := range blocks {
 			if b.end < from || b.start > to {
 				continue
+			}
+			if q.GiveTurn != nil {
+				q.GiveTurn()
 			}
 			for s := range Decode(b.data) {
 				if s.End >= from && s.Start <= to && q.concerns(s) && len(answer.data) < MaxAnswerBytes {

@@ -27,6 +27,16 @@ func TestAQueryPicksItsTimeAndItsServices(t *testing.T) {
 	}
 }
 
+func TestALongReadGivesTurns(t *testing.T) {
+	r, turns := recorderAt(new(grid.Time)), 0
+	for len(r.rings[moveRing].blocks) < 10 {
+		r.Add(Span{Kind: Moved, Service: 7})
+	}
+	if read(r, Query{GiveTurn: func() { turns++ }}); turns < 10 {
+		t.Errorf("ten blocks were read with %d turns", turns)
+	}
+}
+
 func TestAFullRingForgetsOnlyItsOwnOldestSpans(t *testing.T) {
 	now := ms
 	r := recorderAt(&now)
