@@ -11,6 +11,26 @@ type prefetcher struct {
 	a      *applier
 	reader world.Lane
 	active *store.Prefetch
+
+	sweeping bool
+}
+
+// makeRoom has the records of services that have left swept out of the cache, in the time that calls leave. It is called after each entry.
+func (p *prefetcher) makeRoom() {
+	a := p.a
+	if p.sweeping || a.host == nil || !a.r.store.MayHaveUnused() {
+		return
+	}
+	p.sweeping = true
+	p.reader.Do(func() {
+		world.GiveTurn(a.r.world)
+		a.lane.Do(func() {
+			if p.sweeping = false; a.host != nil {
+				a.r.store.SweepUnused()
+				p.makeRoom()
+			}
+		})
+	})
 }
 
 // consider is called after each entry. A replay is short, and calls are waiting for it, so it goes first.

@@ -16,13 +16,16 @@ const (
 
 // caching says how much of a copy's next page is worth having in the cache. A later round has the keys that the service writes,
 // so it always is. A first round is cached if the service is busy for its size, or may be. That can cost more than all the rest of a copy.
-func (l *pull) caching() store.Caching {
+// One that fits the cache was probably there at its source, however idle it is now, and its next burst of calls counts on that.
+func (l *pull) caching(fits bool) store.Caching {
 	keys := time.Duration(l.round.total.Keys) * cachingPerKey // not known at the first page, or in a round that was resumed
 	switch worth := time.Duration(l.Load * float64(cachingPayback)); {
 	case l.Copy.Staged:
 		return store.CacheHotKeys
 	case l.at.Since != 0 || l.Load == 0 || worth >= keys+time.Duration(l.Copy.Bytes)*cachingPerByte:
 		return store.CacheValues
+	case fits:
+		return store.CacheIfSpare
 	case worth >= keys:
 		return store.CacheSummaries
 	}

@@ -668,7 +668,7 @@ func (p *Puller) openIngest(l *pull) bool {
 			return false
 		}
 	}
-	l.ingest.Warm(l.caching())
+	l.ingest.Warm(l.caching(p.Store.Fits(l.Copy.Bytes, l.round.total.Keys)))
 	l.ingest.KeepSum()
 	return true
 }

@@ -45,6 +45,15 @@ func TestAServiceThatComesThroughTheLogIsCheckedInItAndIsPartOfTheState(t *testi
 	g.expect([]any{progress.Done, err, g.host.Totals()[0] == store.Total{Space: arrived.Space, Sum: pairSum("Da", "4")}}, "[false <nil> true]")
 }
 
+func TestAServiceThatHasComeThroughTheLogNeedsNoReadForANewKey(t *testing.T) {
+	g := newBench(t)
+	g.expectInLog(1, far, nil)
+	g.stream(1, batchOf(9, pairSum("Da", "1"), "Da", "1"))
+	puts := []store.Put{{Key: store.Key{Space: g.host.arrivals.All()[1].Space, Name: []byte("Db")}}}
+	g.host.env.Store.PutAll(puts)
+	g.expect(puts[0].Missed, "false")
+}
+
 func TestPairsThatDoNotAddUpEndAMoveThroughTheLog(t *testing.T) {
 	sum := pairSum("Da", "1")
 	seal := encodeChanges(&control.Changes{Move: 1, Through: 9, Seal: &control.Seal{Digest: sum.Digest, Bytes: sum.Bytes, Keys: sum.Keys}})

@@ -30,6 +30,7 @@ const (
 // marks, which it doesn't read, may change, and their chunks aren't reused until it has finished.
 type cache struct {
 	ring
+	review
 	index        index
 	gaps         gaps
 	uncached     map[SpaceID]*uncached
@@ -74,7 +75,8 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(shared *room) *cache {
-	return &cache{ring: newRing(shared), index: newIndex(shared), dirty: newGeneration(1, 0), uncached: map[SpaceID]*uncached{}}
+	return &cache{ring: newRing(shared), index: newIndex(shared), dirty: newGeneration(1, 0), uncached: map[SpaceID]*uncached{},
+		review: review{unused: map[SpaceID]bool{}}}
 }
 
 func (c *cache) close() {
@@ -232,12 +234,13 @@ func (g *generation) add(sp SpaceID, key []byte) uint32 {
 
 // replace makes a new clean record for a key, in place of its old one if it has one.
 func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
-	return c.replaceIn(&c.values, old, sp, key, value)
+	return c.replaceIn(c.queueFor(recordSize(len(key), len(value))), old, sp, key, value)
 }
 
 func (c *cache) replaceIn(q *chunkQueue, old place, sp SpaceID, key, value []byte) place {
 	size := recordSize(len(key), len(value))
 	a := c.placeFor(q, size)
+	c.sample(a, sp, size)
 	r := c.at(a)
 	*r = record{space: sp, size: uint32(size), keyLen: uint32(len(key)), valueLen: uint32(len(value))}
 	copy(r.key(), key)
@@ -278,10 +281,10 @@ func (c *cache) makeRoom(added int) {
 	if !c.crowded() {
 		return
 	}
-	most := min(len(c.values.full)+len(c.summaries.full), sweepChunks+2*added/c.chunkBytes)
+	most := min(len(c.values.full)+len(c.large.full)+len(c.summaries.full), sweepChunks+2*added/c.chunkBytes)
 	for swept := 0; swept < most && c.crowded(); swept++ {
 		if q, _ := c.nextToSweep(); q != nil {
-			c.sweep(c.takeOldest(q), swept < lenientChunks)
+			c.sweep(c.takeOldest(q), keepAfter(swept))
 		}
 	}
 }
@@ -289,8 +292,17 @@ func (c *cache) makeRoom(added int) {
 // nextToSweep returns the queue whose head has the least claim to stay, and that head's age, or nil if there is
 // nothing to gain.
 func (c *cache) nextToSweep() (q *chunkQueue, age int64) {
-	if len(c.values.full) > 0 && c.values.bytes > c.mustKeep() {
+	if len(c.values.full) > 0 && c.valueBytes() > c.mustKeep() {
 		q, age = &c.values, c.headAge(&c.values)
+	}
+	if len(c.large.full) > 0 && c.valueBytes() > c.mustKeep() {
+		older := c.headAge(&c.large)
+		if c.large.bytes > c.mustKeep() {
+			older *= smallLaps
+		}
+		if q == nil || older > age {
+			q, age = &c.large, older
+		}
 	}
 	if len(c.summaries.full) == 0 {
 		return q, age
@@ -305,7 +317,7 @@ func (c *cache) nextToSweep() (q *chunkQueue, age int64) {
 	return q, age
 }
 
-// mustKeep is the size below which the queue of values is so full of records that must stay that sweeping it would
+// mustKeep is the size below which the queues of values are so full of records that must stay that sweeping them would
 // only move them round.
 func (c *cache) mustKeep() int {
 	unwritten := c.dirty.bytes
@@ -315,11 +327,27 @@ func (c *cache) mustKeep() int {
 	return unwritten + unwritten/2 + 2*c.chunkBytes
 }
 
+// A keeping says which clean records a sweep spares. It never spares those of an unused space.
+type keeping uint8
+
+const (
+	keepNone keeping = iota
+	keepHot
+	keepUsed // all the others, as they are
+)
+
+func keepAfter(swept int) keeping {
+	if swept < lenientChunks {
+		return keepHot
+	}
+	return keepNone
+}
+
 // sweep empties a chunk: records that stay go to the ring's tail, and the rest are summarized or forgotten.
-func (c *cache) sweep(number int, keepHot bool) (records int) {
+func (c *cache) sweep(number int, keep keeping) (records int) {
 	c.sweeps++
 	c.vacancies = vacancies{}
-	inCheckpoint, space, dropped := false, SpaceID(0), false
+	inCheckpoint, space, unused := false, SpaceID(0), false
 	for p := range c.placesOf(number, c) {
 		r := p.record
 		records++
@@ -327,21 +355,26 @@ func (c *cache) sweep(number int, keepHot bool) (records int) {
 		if r.dead {
 			continue
 		} else if r.space != space {
-			space, dropped = r.space, c.dropped != nil && c.dropped.has(r.space)
+			space, unused = r.space, c.isUnused(r.space)
 		}
-		switch stays := c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot && !dropped; {
+		switch stays := c.isDirty(r) || c.isFrozen(r) || !unused && (keep == keepUsed || keep == keepHot && r.hot()); {
+		case stays && r.kind == summary:
+			c.addSummary(p, r.space, r.key(), r.value(), r.digest)
 		case stays && r.needed() == len(c.chunks[number].memory): // it has the chunk to itself
 			r.usedIn = 0
-			c.enqueue(&c.values, number)
-			c.count(&c.values, r.needed())
+			c.enqueue(c.queueFor(r.needed()), number)
+			c.count(c.queueFor(r.needed()), r.needed())
 			return records
 		case stays:
 			moved := c.replace(p, r.space, r.key(), r.value())
 			moved.epoch, moved.change, moved.absent, moved.kind, moved.digest = r.epoch, r.change, r.absent, r.kind, r.digest
+			if keep == keepUsed {
+				moved.usedIn = r.usedIn
+			}
 			if c.isDirty(r) {
 				c.dirty.changes[r.change].address = moved.address
 			}
-		case r.kind != readOnly && !dropped && worthSummary(r.key(), r.value()):
+		case r.kind != readOnly && !unused && worthSummary(r.key(), r.value()):
 			c.summarize(p, r.space, r.key(), r.value())
 		default:
 			c.evict(p)
@@ -357,7 +390,7 @@ func (c *cache) sweep(number int, keepHot bool) (records int) {
 
 // freeze starts a checkpoint of the dirty records.
 func (c *cache) freeze() *generation {
-	c.frozen = c.dirty
+	c.frozen, c.cutAt = c.dirty, c.room.serial.Load()
 	c.dirty = newGeneration(c.frozen.epoch+1, len(c.frozen.changes))
 	return c.frozen
 }
@@ -368,6 +401,7 @@ func (c *cache) thaw() {
 		c.free(number)
 	}
 	c.frozen, c.retired, c.thawed = nil, c.retired[:0], true
+	c.clean, c.left = c.cutAt, len(c.chunks)
 }
 
 // placesOf yields the records of a chunk, the dead too, with their hashes in the cache that they are to be moved to.

@@ -69,7 +69,11 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		const last = 100
 		in, err := destination.Ingest(9)
 		must(t, err)
-		for in.Warm(CacheValues); !in.Progress().Done; in.Warm(CacheValues) {
+		for caching := CacheValues; !in.Progress().Done; {
+			if seed%2 == 1 {
+				caching = Caching(rng.IntN(int(CacheHotKeys) + 1))
+			}
+			in.Warm(caching)
 			if index < last {
 				write()
 			}

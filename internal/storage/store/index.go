@@ -88,11 +88,12 @@ func (x *shard) insert(hash uint32, a address) {
 }
 
 // reserve makes room at once for so many more records.
-func (x *index) reserve(records int) {
+func (x *index) reserve(records int, turns *turns) {
 	for i := range x.shards {
 		s := &x.shards[i]
 		if shift := uint(32 - bits.Len(uint((s.count+records/len(x.shards))/5*8))); shift < s.shift {
 			s.resize(shift)
+			turns.yield()
 		}
 	}
 }

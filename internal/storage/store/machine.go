@@ -155,6 +155,9 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 	})
 }
 
+// KnownEmpty says that a space has no pairs, so that no new key of it needs a search of the disk.
+func (s *Store) KnownEmpty(sp SpaceID) { s.partOf(sp).cache.uncached[sp] = &uncached{all: true} }
+
 // Drop deletes a space, which must never be used again, and stops any ingest into it.
 // The disk keeps the space until the next checkpoint, so that a restart can replay against it.
 func (s *Store) Drop(sp SpaceID) {
@@ -162,6 +165,7 @@ func (s *Store) Drop(sp SpaceID) {
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
 	s.warm.drop(sp)
+	s.SetUnused(sp, false) // s.dropped says so from now on
 	s.partOf(sp).cache.gaps.forget(sp)
 	delete(s.partOf(sp).cache.uncached, sp)
 }
@@ -203,7 +207,7 @@ func (s *Store) Recount() {
 	}
 }
 
-// Trim keeps a little of the cache free, at the cost of the part that has the oldest records. A part that
+// Trim keeps a little of the cache free, at the cost of unused spaces, or else of the part that has the oldest records. A part that
 // finds the cache full can only evict its own, so without this an idle one would keep its share for ever.
 func (s *Store) Trim() {
 	shared := s.room
@@ -211,6 +215,11 @@ func (s *Store) Trim() {
 		in.cache.compactSummaries()
 	}
 	for swept, records := 0, 0; swept < sweepChunks && records < trimRecords && shared.free() < shared.budget/64; swept++ {
+		if unused := s.sweepUnused(); unused > 0 {
+			records += unused
+			shared.tight.Store(false)
+			continue
+		}
 		var oldest *cache
 		var queue *chunkQueue
 		var oldestAge int64
@@ -222,7 +231,8 @@ func (s *Store) Trim() {
 		if oldest == nil {
 			return
 		}
-		records += oldest.sweep(oldest.takeOldest(queue), swept < lenientChunks)
+		shared.tight.Store(queue != &oldest.large)
+		records += oldest.sweep(oldest.takeOldest(queue), keepAfter(swept))
 	}
 }
 

@@ -93,6 +93,8 @@ func (m *model) work(t *rapid.T) {
 		m.operate(t, r, sp, keys)
 	}
 	m.store.Fetch([]Key{{sp, randomKey(r, keys)}, {sp, randomKey(r, keys)}})
+	m.store.SetUnused(sp, r.IntN(3) == 0) // which is only advice
+	m.store.SweepUnused()
 	m.store.Trim()
 }
 

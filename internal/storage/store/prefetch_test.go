@@ -60,7 +60,7 @@ func TestAPrefetchedPageDoesNotBringBackAValueThatWasEvicted(t *testing.T) {
 	s.Put(1, key, []byte("new"))
 	checkpointNow(t, s)
 	for c := s.partOf(1).cache; len(c.values.full) > 0; {
-		c.sweep(c.takeOldest(&c.values), false)
+		c.sweep(c.takeOldest(&c.values), keepNone)
 	}
 	p.Add(pairs, ticket)
 	if value, _ := s.Get(1, key); string(value) != "new" {

@@ -12,6 +12,11 @@ const (
 	// CachedKeyBytes is what a pair takes in the cache beside its key and value.
 	CachedKeyBytes = int64(recordHeader)
 
+	// A miss costs about as much for a value of some KiB as for one of some bytes. So large values are the cheapest to read again for
+	// the room that they take, and a small one that isn't used stays smallLaps times as long.
+	largeRecordBytes = 8 << 10
+	smallLaps        = 8
+
 	minChunkBytes = 512
 	maxChunkBytes = 256 << 10
 	// Smaller chunks than this come from the Go heap: they aren't worth a system call.
@@ -72,6 +77,9 @@ type chunk struct {
 	used   int
 	mapped bool
 	serial int64 // when it was queued
+
+	spaces  [chunkSamples]SpaceID // see unused.go
+	sampled uint8
 }
 
 // A chunkTable resolves addresses. A checkpoint takes a copy to its own lane.
@@ -89,16 +97,16 @@ func (t *chunkTable) address(number, offset int) address {
 	return address(number<<t.offsetBits | offset/recordAlignment)
 }
 
-// A ring holds records in two queues of chunks, one of which is for summaries. Records are added at a queue's tail, and
+// A ring holds records in three queues of chunks: for small values, for large ones, and for summaries. Records are added at a queue's tail, and
 // memory is reclaimed a chunk at a time from its head. It is made of chunks, not one array, so that it can take memory
 // as it is needed and can exceed any budget when the records that must stay do.
 type ring struct {
 	chunkTable
-	room              *room
-	warming           bool // it belongs to an ingest
-	chunkBytes        int
-	values, summaries chunkQueue
-	vacant            []int // numbers with no memory
+	room                     *room
+	warming                  bool // it belongs to an ingest
+	chunkBytes               int
+	values, large, summaries chunkQueue
+	vacant                   []int // numbers with no memory
 }
 
 type chunkQueue struct {
@@ -112,6 +120,20 @@ func newRing(shared *room) ring {
 	offsetBits := uint(bits.TrailingZeros(uint(size / recordAlignment)))
 	return ring{chunkTable: chunkTable{make([]chunk, 1), offsetBits}, room: shared, chunkBytes: size}
 }
+
+func (g *ring) queues() [3]*chunkQueue { return [...]*chunkQueue{&g.values, &g.large, &g.summaries} }
+
+// isLarge holds for every record that has a chunk to itself.
+func (g *ring) isLarge(size int) bool { return size > min(largeRecordBytes, g.chunkBytes/4) }
+
+func (g *ring) queueFor(size int) *chunkQueue {
+	if g.isLarge(size) {
+		return &g.large
+	}
+	return &g.values
+}
+
+func (g *ring) valueBytes() int { return g.values.bytes + g.large.bytes }
 
 func (g *ring) count(q *chunkQueue, bytes int) {
 	q.bytes += bytes
@@ -187,14 +209,23 @@ func (g *ring) takeOldest(q *chunkQueue) (number int) {
 	return number
 }
 
+// takeAt is takeOldest for any place in the queue.
+func (g *ring) takeAt(q *chunkQueue, i int) (number int) {
+	number = q.full[i]
+	copy(q.full[1:], q.full[:i])
+	q.full[0] = number
+	return g.takeOldest(q)
+}
+
 func (g *ring) free(number int) {
 	g.room.giveBack(g.chunks[number])
 	g.chunks[number], g.vacant = chunk{}, append(g.vacant, number)
 }
 
 func (g *ring) close() {
-	g.count(&g.values, -g.values.bytes)
-	g.count(&g.summaries, -g.summaries.bytes)
+	for _, q := range g.queues() {
+		g.count(q, -q.bytes)
+	}
 	for _, c := range g.chunks {
 		g.room.giveBack(c)
 	}

@@ -82,6 +82,7 @@ func (c *cache) keepClean(spaces map[SpaceID]*int64) {
 			c.vacate(p)
 		}
 	}
+	clear(c.unused) // the entries that said so may be replaced
 	c.freeze()
 	c.thaw()
 	c.gaps, c.tracked, c.view, c.spared = gaps{}, nil, nil, 0

@@ -21,6 +21,7 @@ type room struct {
 	summaries atomic.Int64 // of those, in summaries
 	warming   atomic.Int64 // and in the values of caches that have yet to be adopted
 	serial    atomic.Int64 // of the last chunk queued
+	tight     atomic.Bool  // the last that Trim gave up were neither unused records nor large values
 
 	mu     sync.Mutex
 	spare  []chunk  // empty ones

@@ -124,6 +124,7 @@ type Store struct {
 	readOptions  sstable.ReaderOptions
 	knownDamaged string // see Options.DamagedTable
 	ingestBytes  int
+	cacheBytes   int
 	touched      atomic.Pointer[[]byte]        // see ExpectUnwritten
 	sideBySide   func(a, b func())             // or nil
 	overlap      func(n int, wait func(i int)) // or nil
@@ -187,7 +188,8 @@ func newStore(fsys vfs.FS, dir string, o *Options) *Store {
 		snapshots: map[*Snapshot]struct{}{},
 	}
 	s.tablePrefix = strings.TrimSuffix(fsys.PathJoin(s.dir, tableSuffix), tableSuffix)
-	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
+	s.cacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	s.machine = s.newMachine(s.cacheBytes)
 	s.SetHistoryBytes(o.HistoryBytes)
 	s.useSpace(*o)
 	if s.random = rand.Uint64N; o.Lockstep != nil {

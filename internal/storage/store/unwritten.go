@@ -16,6 +16,7 @@ type Unwritten struct {
 	count   int    // of those
 	sort    sync.Once
 	changes []unwrittenChange // in order, one for each key
+	turns   turns
 }
 
 type unwrittenChange struct{ key, value []byte } // the value of a deletion is nil
@@ -50,7 +51,7 @@ func (s *Store) Unwritten(sp SpaceID, base, index uint64, maxBytes int64) *Unwri
 	}) {
 		return nil
 	}
-	u := &Unwritten{Base: base, Index: index, encoded: s.takeTouched(room)}
+	u := &Unwritten{Base: base, Index: index, encoded: s.takeTouched(room), turns: s.newTurns()}
 	each(func(key, value []byte, present bool) bool {
 		u.encoded, u.count = AppendChange(u.encoded, key, value, present), u.count+1
 		return true
@@ -105,10 +106,14 @@ func (u *Unwritten) sortChanges() {
 	u.changes = make([]unwrittenChange, 0, u.count)
 	_ = EachChange(u.encoded, func(key, value []byte, _ bool) error { // they were encoded here
 		u.changes = append(u.changes, unwrittenChange{key, value})
+		u.turns.count()
 		return nil
 	})
 	slices.Reverse(u.changes) // so that the later of two is kept
-	slices.SortStableFunc(u.changes, func(a, b unwrittenChange) int { return bytes.Compare(a.key, b.key) })
+	slices.SortStableFunc(u.changes, func(a, b unwrittenChange) int {
+		u.turns.count()
+		return bytes.Compare(a.key, b.key)
+	})
 	u.changes = slices.CompactFunc(u.changes, func(a, b unwrittenChange) bool { return bytes.Equal(a.key, b.key) })
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"sync"
 )
@@ -21,6 +22,8 @@ const (
 	CacheNothing Caching = iota
 	// CacheSummaries is for one that is idle for its size.
 	CacheSummaries
+	// CacheIfSpare is for one that is idle, but [Store.Fits]. Its small values take only the room that is free, unused, or held by large values.
+	CacheIfSpare
 	// CacheValues is for one that will be busy as soon as it arrives.
 	CacheValues
 	// CacheHotKeys is for a staged copy, which may hold its memory for days. Its first round may fill an eighth of the
@@ -28,11 +31,19 @@ const (
 	CacheHotKeys
 )
 
+// Fits reports whether a service is small enough to be in the cache whole, beside several others. Any lane may ask.
+func (s *Store) Fits(bytes, keys int64) bool {
+	return bytes+keys*CachedKeyBytes <= int64(s.cacheBytes/ampleShare)
+}
+
 // Warm has the ingest fill a cache for its space from now on. [Store.Adopt] puts that to use.
 func (in *Ingest) Warm(caching Caching) {
 	if in.caching = caching; in.cache == nil && !in.whole && caching != CacheNothing {
 		in.cache = newCache(in.room)
 		in.cache.warming, in.cache.filling = true, in.progress.Since == 0
+		if in.progress.empty() { // it is going to see every key
+			in.cache.uncached[in.space] = &uncached{all: true}
+		}
 	}
 }
 
@@ -62,6 +73,9 @@ func (in *Ingest) cachePage(pairs []byte, after Progress) {
 		in.cacheChange(place{}, key, value, value != nil)
 		turns.count()
 	}
+	if len(pairs) > 0 {
+		delete(c.uncached, in.space)
+	}
 	if after.Next == nil && !(after.Done && c.isSmall()) {
 		c.endFilling(&turns)
 	}
@@ -71,7 +85,7 @@ func (c *cache) endFilling(turns *turns) {
 	if !c.filling {
 		return
 	}
-	c.index.reserve(c.unindexed)
+	c.index.reserve(c.unindexed, turns)
 	c.filling, c.unindexed = false, 0
 	for number := range c.chunks {
 		c.indexChunk(number)
@@ -90,8 +104,9 @@ func (c *cache) indexChunk(number int) {
 // ingests together may win up to half of the cache so.
 func (in *Ingest) mayCacheValues() bool {
 	room := in.room
+	mayEvict := int(room.warming.Load()) < room.budget/2 && (in.caching != CacheIfSpare || !room.tight.Load())
 	return in.caching > CacheSummaries && in.withinStagedShare(room.warming.Load()) && !in.cache.crowded() &&
-		(room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
+		(room.free() > room.budget/32 || room.free() > 0 && mayEvict)
 }
 
 func (in *Ingest) mayCacheSummaries() bool {
@@ -104,12 +119,15 @@ func (in *Ingest) cacheChange(p place, key, value []byte, present bool) {
 	case p.hasValue() && recordSize(len(key), len(value)) <= int(p.size):
 		p.valueLen, p.absent = uint32(len(value)), !present
 		copy(p.value(), value)
-	case present && in.mayCacheValues():
+	case present && in.mayCacheValues() && (in.caching != CacheIfSpare || !c.isLarge(recordSize(len(key), len(value)))):
 		c.replace(p, in.space, key, value)
 	case worthSummary(key, value) && in.mayCacheSummaries():
 		c.summarize(p, in.space, key, value)
 	case p.record != nil:
+		p.absent = !present // so that the key is known to be on the disk
 		c.evict(p)
+	case present && c.uncached[in.space] != nil:
+		c.uncached[in.space].add(key)
 	}
 }
 
@@ -177,8 +195,8 @@ func (s *Store) Adopt(sp SpaceID) {
 		s.partOf(sp).cache.merge(c)
 		return
 	}
-	c.tracked, c.warming = s.tracked, false
-	s.room.warming.Add(-int64(c.values.bytes))
+	c.tracked, c.dropped, c.warming = s.tracked, &s.dropped, false
+	s.room.warming.Add(-int64(c.valueBytes()))
 	s.adopted[sp] = &part{store: s, cache: c, only: sp}
 	s.parts = append(s.parts, s.adopted[sp])
 }
@@ -191,13 +209,14 @@ const (
 )
 
 func (c *cache) isSmall() bool {
-	return c.index.len()+c.unindexed <= mergedKeys && c.values.bytes <= c.room.budget/mergedShare
+	return c.index.len()+c.unindexed <= mergedKeys && c.valueBytes() <= c.room.budget/mergedShare
 }
 
 // merge takes the records of a cache that has none of this one's spaces, and closes it. Full chunks only change their owner.
 func (c *cache) merge(other *cache) {
 	c.summaryBytes += other.summaryBytes
-	for _, q := range [...]struct{ from, to *chunkQueue }{{&other.values, &c.values}, {&other.summaries, &c.summaries}} {
+	maps.Copy(c.uncached, other.uncached)
+	for _, q := range [...]struct{ from, to *chunkQueue }{{&other.values, &c.values}, {&other.large, &c.large}, {&other.summaries, &c.summaries}} {
 		for len(q.from.full) > 0 {
 			taken := &other.chunks[other.takeOldest(q.from)]
 			number := c.add(*taken)

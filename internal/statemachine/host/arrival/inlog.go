@@ -31,6 +31,9 @@ func (e *End) takeInLog(a *Arrival, m *control.Changes) {
 func (a *Arrival) applySummed(st *store.Store, pairs []byte) {
 	var last []byte
 	fresh := a.sum.Keys == 0 // and all keys since have been in rising order, so none has an old value to look for
+	if fresh {
+		st.KnownEmpty(a.Space)
+	}
 	_ = store.EachChange(pairs, func(key, value []byte, present bool) error {
 		fresh = fresh && bytes.Compare(last, key) < 0
 		last = key

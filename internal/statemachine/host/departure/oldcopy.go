@@ -23,6 +23,7 @@ func (e *End) Leave(d *Departure, sum store.Sum) {
 	left := &control.Left{Move: uint64(d.Move), FreezeNanos: int64(e.env.Now.Sub(d.since)), MirrorNanos: int64(d.since.Sub(d.mirroredAt))}
 	e.changeTasks(e.remove(d))
 	e.oldCopies[d.Move] = &OldCopy{Space: d.Service.Space(), Sum: sum, offer: d.offer, freeAt: grid.Never}
+	e.env.Store.SetUnused(d.Service.Space(), true)
 	e.env.Tell(grid.Registry, &control.Message{Kind: &control.Message_Left{Left: left}})
 }
 
@@ -34,6 +35,7 @@ func (e *End) Reclaim(move grid.MoveID) store.SpaceID {
 	old := e.oldCopies[move]
 	delete(e.oldCopies, move)
 	e.changed = true
+	e.env.Store.SetUnused(old.Space, false)
 	return old.Space
 }
 
