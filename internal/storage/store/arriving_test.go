@@ -37,8 +37,8 @@ func openWith(t *testing.T, o Options, all ...population) *Store {
 	return s
 }
 
-// arrive copies a population into the store, with an entry after each page.
-func (p population) arrive(t *testing.T, s *Store, caching Caching) {
+// arrive copies a population into the store, with an entry after each page. The last caching holds for all further pages.
+func (p population) arrive(t *testing.T, s *Store, caching ...Caching) {
 	in, err := s.Ingest(p.space)
 	must(t, err)
 	defer in.Close()
@@ -50,7 +50,8 @@ func (p population) arrive(t *testing.T, s *Store, caching Caching) {
 		if n < p.keys {
 			page.Next = benchKey(nil, n)
 		}
-		in.Warm(caching)
+		in.Warm(caching[0])
+		caching = caching[min(1, len(caching)-1):]
 		must(t, in.Add(page, 1))
 	}
 	s.Adopt(p.space)
@@ -118,10 +119,10 @@ func TestAServiceThatHasArrivedNeedsNoReadForANewKey(t *testing.T) {
 }
 
 func TestTheKeysOfAnArrivalThatWereNotCachedAreStillFound(t *testing.T) {
-	for caching := range CacheHotKeys + 1 {
+	for _, caching := range [][]Caching{{CacheSummaries}, {CacheIfSpare}, {CacheValues}, {CacheHotKeys}, {CacheValues, CacheNothing}, {CacheNothing, CacheValues}} {
 		for _, p := range []population{taking(1, 0.01, 8), taking(1, 0.01, 600), taking(1, 0.1, 96<<10), taking(1, 1.2, 48)} {
 			s := openWith(t, Options{})
-			p.arrive(t, s, caching)
+			p.arrive(t, s, caching...)
 			for n := 0; n < p.keys; n += 1 + p.keys/500 {
 				if value, found := s.Get(p.space, benchKey(nil, n)); !found || len(value) != p.bytes {
 					t.Fatalf("with the caching %d, key %d of %+v is missing", caching, n, p)
