@@ -94,6 +94,26 @@ func TestRoomIsMadeBetweenEntriesUntilThereIsAmple(t *testing.T) {
 	}
 }
 
+func TestWhatHasLeftUnwrittenIsSweptAfterItsCheckpoint(t *testing.T) {
+	s, leaves := openWith(t, Options{}), taking(2, 0.9, 600)
+	for n := range leaves.keys {
+		s.Insert(leaves.space, benchKey(nil, n), make([]byte, leaves.bytes))
+	}
+	s.SetUnused(leaves.space, true)
+	for s.MayHaveUnused() {
+		s.SweepUnused()
+	}
+	if sweeps := s.partOf(leaves.space).cache.sweeps; sweeps > 0 {
+		t.Errorf("%d chunks were swept in vain", sweeps)
+	}
+	for checkpoint(t, s, 2); s.MayHaveUnused(); {
+		s.SweepUnused()
+	}
+	if free := s.room.free(); free < arrivalBudget/ampleShare {
+		t.Errorf("only %d bytes are free", free)
+	}
+}
+
 func TestAnIdleArrivalTakesTheRoomOfLargeValuesOnly(t *testing.T) {
 	small, large, arrives := taking(1, 0.6, 600), taking(2, 0.3, 96<<10), taking(3, 0.2, 600)
 	s := openWith(t, Options{}, small, large)

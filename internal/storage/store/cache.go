@@ -401,7 +401,7 @@ func (c *cache) thaw() {
 		c.free(number)
 	}
 	c.frozen, c.retired, c.thawed = nil, c.retired[:0], true
-	c.clean, c.left = c.cutAt, len(c.chunks)
+	c.reviewAgain()
 }
 
 // placesOf yields the records of a chunk, the dead too, with their hashes in the cache that they are to be moved to.

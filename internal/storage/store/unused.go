@@ -11,6 +11,8 @@ import "slices"
 
 const (
 	chunkSamples = 8
+	// reviewedChunks take some tens of microseconds to look at.
+	reviewedChunks = 512
 	// SweepUnused works while less than this part of the cache is free.
 	ampleShare = 4
 )
@@ -22,16 +24,17 @@ type review struct {
 	left   int   // how many more may have to be
 	cutAt  int64 // the room's serial at the last cut
 	clean  int64 // and at that of the last finished checkpoint. Later chunks may be full of records that can't go yet
+	putOff bool  // one of those has been passed over
 }
 
 // SetUnused says whether a space is kept only for the disk's sake. That changes no answer.
 func (s *Store) SetUnused(sp SpaceID, unused bool) {
 	c := s.partOf(sp).cache
-	if !unused {
+	if c.left = len(c.chunks); unused {
+		c.unused[sp] = true
+	} else {
 		delete(c.unused, sp)
-		return
 	}
-	c.unused[sp], c.left = true, len(c.chunks)
 }
 
 func (c *cache) isUnused(sp SpaceID) bool {
@@ -62,18 +65,26 @@ func (c *cache) isMostlyUnused(number int) bool {
 
 // sweepUnused sweeps the next chunk that is mostly unused, if there is one, and returns the number of its records.
 func (c *cache) sweepUnused() (records int) {
-	for c.left > 0 {
+	for range min(c.left, reviewedChunks) {
 		c.chunk, c.left = (c.chunk+1)%len(c.chunks), c.left-1
-		if c.chunks[c.chunk].serial > c.clean || !c.isMostlyUnused(c.chunk) {
+		if !c.isMostlyUnused(c.chunk) {
 			continue
 		}
 		for _, q := range c.queues() {
-			if i := slices.Index(q.full, c.chunk); i >= 0 {
+			if i := slices.Index(q.full, c.chunk); i >= 0 && c.chunks[c.chunk].serial <= c.clean {
 				return c.sweep(c.takeAt(q, i), keepUsed)
 			}
 		}
+		c.putOff = true
 	}
 	return 0
+}
+
+// reviewAgain follows a checkpoint.
+func (c *cache) reviewAgain() {
+	if c.clean = c.cutAt; c.putOff {
+		c.left, c.putOff = len(c.chunks), false
+	}
 }
 
 func (s *Store) sweepUnused() (records int) {
