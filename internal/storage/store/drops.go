@@ -9,10 +9,10 @@ import (
 )
 
 // A dropped space is deleted as a range. Pebble then measures what each range covers, in one goroutine that gives way to nobody.
-// For the thousands of spaces that a drain drops, that holds a core for a tenth of a second. So beyond the first few, a small
+// That holds a core for about 60 µs a range, and again whenever a compaction carries the range down. So beyond the first few, a small
 // space is deleted key by key. That takes more time in all, but in steps that calls can pass. See journal/waves-of-moves.md.
 const (
-	freeRanges = 128
+	freeRanges = 16
 	fewKeys    = 512
 	fewBytes   = leastLeftoverBytes // a larger space may have to be cut out
 )

@@ -85,8 +85,8 @@ func (f fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(opts, vfs.SequentialReadsOption) { // such a file has one reader, as in a compaction
-		file = &readAhead{File: file}
+	if slices.Contains(opts, vfs.SequentialReadsOption) { // only a compaction asks for that: see pebbleOptions
+		file = &readAhead{File: file, turns: f.store.newTurns()}
 	}
 	return footedFile{file}, nil
 }

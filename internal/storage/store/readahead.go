@@ -12,9 +12,11 @@ const readAheadBytes = 64 << 10
 
 var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
-// A readAhead file makes one system call for many blocks, once a compaction reads them in order.
+// A readAhead file makes one system call for many blocks, once a compaction reads them in order. It also gives calls their turns,
+// since a compaction writes nothing while it passes through what has been dropped. No other reader waits for a compaction's block.
 type readAhead struct {
 	vfs.File
+	turns      turns
 	buffer     *[readAheadBytes]byte
 	start, end int64 // of what the buffer holds
 	next       int64 // the end of the last read
@@ -23,7 +25,7 @@ type readAhead struct {
 func (f *readAhead) ReadAt(p []byte, offset int64) (int, error) {
 	inOrder, end := offset == f.next, offset+int64(len(p))
 	if f.next = end; offset < f.start || end > f.end {
-		if !inOrder || len(p) > readAheadBytes/4 {
+		if f.turns.yield(); !inOrder || len(p) > readAheadBytes/4 {
 			return f.File.ReadAt(p, offset)
 		}
 		if f.buffer == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"meridian/internal/storage/sst"
@@ -53,6 +54,9 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			},
 		},
 	}
+	// Only a compaction may get a readAhead file, which gives calls their turns. A handler's scan would wait for itself.
+	p.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	p.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	p.Experimental.FileCacheShards = 1
 	p.Experimental.ReadSamplingMultiplier = -1 // reads never start compactions
 	p.Experimental.IngestSplit = func() bool { return true }
