@@ -33,10 +33,13 @@ var (
 
 // A Writer builds a table for Pebble to ingest. After an error of its file's it must not be used.
 type Writer struct {
+	// GiveTurn, if set, is called now and then while Finish builds the filter.
+	GiveTurn func()
+
 	file    io.Writer
 	written uint64
 	out     []byte // what follows that, ending with the open block
-	filter  pebble.FilterWriter
+	filter  filter
 
 	blockStart int // in out
 	entries    int // of the open block
@@ -62,7 +65,7 @@ type counts struct {
 
 // NewWriter returns one that has written nothing yet.
 func NewWriter(file io.Writer) *Writer {
-	return &Writer{file: file, filter: filterPolicy.NewWriter(pebble.TableFilter)}
+	return &Writer{file: file}
 }
 
 // Set adds a pair. It returns the value as it lies in the table, which is valid until the next call.
@@ -114,7 +117,7 @@ func (w *Writer) beginEntry(key []byte, kind byte, valueBytes int) error {
 	}
 	w.out = appendLengths(w.out, shared, len(key)-shared+tagBytes, valueBytes)
 	w.out = le.AppendUint64(append(w.out, key[shared:]...), uint64(kind))
-	w.filter.AddKey(key)
+	w.filter.add(key)
 	w.entries, w.points, w.keyBytes = w.entries+1, w.points+1, w.keyBytes+len(key)+tagBytes
 	return nil
 }
@@ -217,7 +220,7 @@ func (w *Writer) Finish() error {
 	properties["rocksdb.data.size"] = number(w.written + uint64(len(w.out)))
 
 	var named list // in the order of their names
-	w.out = w.filter.Finish(w.out)
+	w.out = w.filter.appendTo(w.out, w.GiveTurn)
 	filter := w.endBlock()
 	named.add([]byte("fullfilter."+filterPolicy.Name()), filter.append(nil))
 	properties["rocksdb.filter.size"] = number(filter.length)

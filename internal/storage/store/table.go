@@ -51,6 +51,7 @@ func (t *table) ready() bool {
 		if f, t.err = s.fs.Create(t.path, t.category); t.err == nil {
 			t.file = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 			t.writer = sst.NewWriter(t.file)
+			t.writer.GiveTurn = s.giveTurn
 		}
 	}
 	return t.err == nil
