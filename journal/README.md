@@ -61,6 +61,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [background-turns](background-turns.md): why staging overloaded a group with one core, and what else kept a relieved group from cooling.
 - [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
+- [arriving-warm](arriving-warm.md): keeping the cache through a swap, background work that gave no turn, and a full disk.
 
 ### Moves: which, and when
 

@@ -39,5 +39,5 @@ What was left came from [stolen time](stolen-time.md) and from [background threa
 
 - Summaries that a write had replaced stayed in their chunks, and could fill their half of the cache. The oldest chunk is now compacted once a third are dead.
 - Each small service that arrived became a part of the store of its own, with a fixed cost in every entry. Small caches are now merged into the common one.
-- The summaries of a service that has left are not removed. They age out, but slowly.
+- The summaries of a service that has left are not removed. They age out, but slowly. They [now go first](arriving-warm.md).
 - A service that reads at random from more than fits the cache still misses as before.

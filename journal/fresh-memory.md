@@ -68,7 +68,7 @@ The slower order has a lower ratio in five rounds of six, and never reaches 1.5.
 
 - **Collections.** Marking takes a quarter of a leader's core, and its handlers then run a third slower. The one such spike that was sampled, 5 s into the order, had both leaders marking and one in a checkpoint. A quarter of the live heap is the table of each service's callers, which has pointers.
 - **Entries that start mirrors or open copies** still take up to 6 ms locally. A tiny service costs its source 0.3 ms, most of it in Pebble's seeks, though its pairs are in the cache.
-- **Services that have left** keep their room in the cache, so a swap nearly doubles it. To evict them would save about 200 MiB, but costs 130 ns a record in entries, and gains no time on used memory. Not built.
+- **Services that have left** keep their room in the cache, so a swap nearly doubles it. To evict them would save about 200 MiB, but costs 130 ns a record in entries, and gains no time on used memory. It was [built later](arriving-warm.md), between entries.
 - **`busy-gigabyte`** was only profiled, with groups of one. The receiver's core was 75 to 90% busy throughout the first round, so a higher share could gain a third at most. The later rounds and the mirror took 0.4 s, and the reading after the takeover about 1.8. Only less CPU time for each byte would bring it to 5 s.
 
 ## Wrong guesses
