@@ -105,7 +105,8 @@ So a disk that is only full explains such waits for a call, and not for one flus
 
 ## What stands in the way
 
-- **The order's first second** has the longest wait in nearly every run, and none of this changes it. It has no misses. The moves' own work is in its entries.
+- **The order's first second** has the longest wait in nearly every run, and none of this changes it. It has no misses. From 0.1 to 0.3 s after the order a leader's core was 81 to 99% busy, in one run.
+  Scanning services that go through the log took 9 to 13%, and taking them in 4 to 10. Collections took 6 to 12, and the thread that touches fresh memory 7 to 12, despite its low priority.
 - **Collections** come three times in the order's first 0.6 s, and take 2 to 4% of a leader from then on. One call's allocation was made to help for 6 to 10 ms.
 - **A sender** still has runs of 8 to 11 ms, in opening tables and in `searchSplit`, and copies a service's unwritten changes for up to 6 ms between two entries.
 - **The bystanders' ratio.** While only copies run, the median call still takes about twice as long as before the order, with no miss and the core 85 to 90% busy.
