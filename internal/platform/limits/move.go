@@ -14,6 +14,13 @@ type Move struct {
 	// StartBytes is the work that one entry spends on starting mirrors, in bytes read and sent, so that an order of hundreds
 	// of moves is spread over many entries.
 	StartBytes DiskBytes `default:"384KiB" draw:"1B.."`
+	// BusyPermille is the share of a core, in thousandths and by their fuel, from which a group's calls make it busy.
+	BusyPermille Count `default:"150" draw:"1..1000"`
+	// BusyBytesPerMs is how fast a large order spends such work if one of its groups is busy, which is about a twentieth of a core.
+	// With half of that load it goes twice as fast.
+	BusyBytesPerMs DiskBytes `default:"6KiB" draw:"64B.."`
+	// LongestPause is how long a move waits for that at most. It is well under Registry.HaltingAfter, from which more would be begun.
+	LongestPause Duration `default:"500ms" draw:"1ms..500ms"`
 	// NoteRecordsTime is how long a mirror that can't send yet only notes which of its service's records change. It bounds those notes.
 	NoteRecordsTime Duration `default:"3s" draw:"1ms.."`
 	// BatchBytes is the size at which a batch of a mirror's writes is closed.

@@ -2410,8 +2410,9 @@ type Begin struct {
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`      // see Pace
-	Throttled     bool                   `protobuf:"varint,72,opt,name=throttled,proto3" json:"throttled,omitempty"` // the order names a rate, or one of the groups is busy
+	Staged        bool                   `protobuf:"varint,300,opt,name=staged,proto3" json:"staged,omitempty"`                    // see Pace
+	Throttled     bool                   `protobuf:"varint,72,opt,name=throttled,proto3" json:"throttled,omitempty"`               // the order names a rate, or one of the groups is busy
+	GivesWay      bool                   `protobuf:"varint,73,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"` // to the calls of busy groups: it is one of many, and not urgent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2477,6 +2478,13 @@ func (x *Begin) GetStaged() bool {
 func (x *Begin) GetThrottled() bool {
 	if x != nil {
 		return x.Throttled
+	}
+	return false
+}
+
+func (x *Begin) GetGivesWay() bool {
+	if x != nil {
+		return x.GivesWay
 	}
 	return false
 }
@@ -2749,6 +2757,7 @@ type Ready struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Stage         Ready_Stage            `protobuf:"varint,2,opt,name=stage,proto3,enum=meridian.control.Ready_Stage" json:"stage,omitempty"`
+	LoadPermille  uint32                 `protobuf:"varint,3,opt,name=load_permille,json=loadPermille,proto3" json:"load_permille,omitempty"` // the share of a core that the destination's calls take
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2795,6 +2804,13 @@ func (x *Ready) GetStage() Ready_Stage {
 		return x.Stage
 	}
 	return Ready_NEAR
+}
+
+func (x *Ready) GetLoadPermille() uint32 {
+	if x != nil {
+		return x.LoadPermille
+	}
+	return 0
 }
 
 // Mirror says that every write after start.source_index will come as Changes.
@@ -8656,13 +8672,14 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\n" +
 	"ModuleGone\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\arefused\x18\x02 \x01(\bR\arefused\"\x8e\x01\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"\xab\x01\n" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
 	"\vdestination\x18\x03 \x01(\rR\vdestination\x12\x17\n" +
 	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x1c\n" +
-	"\tthrottled\x18H \x01(\bR\tthrottled\"N\n" +
+	"\tthrottled\x18H \x01(\bR\tthrottled\x12\x1b\n" +
+	"\tgives_way\x18I \x01(\bR\bgivesWay\"N\n" +
 	"\x05Begun\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
@@ -8684,10 +8701,11 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x17\n" +
 	"\x06staged\x18\xac\x02 \x01(\bR\x06staged\x12\x17\n" +
 	"\x06urgent\x18\xad\x02 \x01(\bR\x06urgent\x12\x13\n" +
-	"\x04load\x18\xae\x02 \x01(\x01R\x04load\"\x89\x01\n" +
+	"\x04load\x18\xae\x02 \x01(\x01R\x04load\"\xae\x01\n" +
 	"\x05Ready\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x123\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\"7\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\x12#\n" +
+	"\rload_permille\x18\x03 \x01(\rR\floadPermille\"7\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NEAR\x10\x00\x12\n" +
 	"\n" +

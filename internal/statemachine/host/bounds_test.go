@@ -14,7 +14,7 @@ import (
 	"meridian/internal/statemachine/machine"
 )
 
-func lower[T int | int64](t *testing.T, limit *limits.Limit[T], to T) {
+func lower[T int | int64 | time.Duration](t *testing.T, limit *limits.Limit[T], to T) {
 	before := limit.Get()
 	t.Cleanup(func() { limit.Set(before) })
 	limit.Set(to)

@@ -295,7 +295,7 @@ func (p *play) disturb() {
 		p.moves++
 		m := &playedMove{row, (row.Owner + 1 + p.Uint32N(playGroups-1)) % playGroups}
 		p.moving[p.moves] = m
-		p.tell(row.Owner, &control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: p.moves, Service: row.Service, Destination: m.destination}}})
+		p.tell(row.Owner, &control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: p.moves, Service: row.Service, Destination: m.destination, GivesWay: p.moves%2 == 0}}})
 	case n < 360:
 		p.broken = p.IntN(3) == 0
 	case n < 400:

@@ -195,6 +195,8 @@ type Host struct {
 	OldCopies     map[uint64]*OldCopy    `protobuf:"bytes,46,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by move
 	HurriedAt     int64                  `protobuf:"varint,47,opt,name=hurried_at,json=hurriedAt,proto3" json:"hurried_at,omitempty"`
 	SettlingInLog []uint64               `protobuf:"varint,48,rep,packed,name=settling_in_log,json=settlingInLog,proto3" json:"settling_in_log,omitempty"` // those of the settling moves that had no copy
+	PausedUntil   int64                  `protobuf:"varint,49,opt,name=paused_until,json=pausedUntil,proto3" json:"paused_until,omitempty"`
+	LoadMicros    int64                  `protobuf:"varint,50,opt,name=load_micros,json=loadMicros,proto3" json:"load_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,20 @@ func (x *Host) GetSettlingInLog() []uint64 {
 		return x.SettlingInLog
 	}
 	return nil
+}
+
+func (x *Host) GetPausedUntil() int64 {
+	if x != nil {
+		return x.PausedUntil
+	}
+	return 0
+}
+
+func (x *Host) GetLoadMicros() int64 {
+	if x != nil {
+		return x.LoadMicros
+	}
+	return 0
 }
 
 // Service is what few services have, of the state that stays with the group when a service moves.
@@ -1133,26 +1149,28 @@ func (x *Offer) GetReader() uint32 {
 }
 
 type Departure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
-	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
-	Destination   uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	State         uint32                 `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"` // a movestate.Source
-	Since         int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
-	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
-	Offer         *Offer                 `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
-	Credit        int64                  `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"`
-	Slowed        bool                   `protobuf:"varint,9,opt,name=slowed,proto3" json:"slowed,omitempty"`
-	SentBytes     int64                  `protobuf:"varint,10,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	ReportAt      int64                  `protobuf:"varint,11,opt,name=report_at,json=reportAt,proto3" json:"report_at,omitempty"`
-	Unacked       int64                  `protobuf:"varint,12,opt,name=unacked,proto3" json:"unacked,omitempty"`
-	Mark          uint64                 `protobuf:"varint,13,opt,name=mark,proto3" json:"mark,omitempty"`
-	MirroredAt    int64                  `protobuf:"varint,14,opt,name=mirrored_at,json=mirroredAt,proto3" json:"mirrored_at,omitempty"`
-	Copied        [][]byte               `protobuf:"bytes,15,rep,name=copied,proto3" json:"copied,omitempty"`
-	Mirror        *Mirror                `protobuf:"bytes,16,opt,name=mirror,proto3" json:"mirror,omitempty"`
-	Throttled     bool                   `protobuf:"varint,17,opt,name=throttled,proto3" json:"throttled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Move            uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Service         uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
+	Destination     uint32                 `protobuf:"varint,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	State           uint32                 `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"` // a movestate.Source
+	Since           int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	Paused          bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
+	Offer           *Offer                 `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
+	Credit          int64                  `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"`
+	Slowed          bool                   `protobuf:"varint,9,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	SentBytes       int64                  `protobuf:"varint,10,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReportAt        int64                  `protobuf:"varint,11,opt,name=report_at,json=reportAt,proto3" json:"report_at,omitempty"`
+	Unacked         int64                  `protobuf:"varint,12,opt,name=unacked,proto3" json:"unacked,omitempty"`
+	Mark            uint64                 `protobuf:"varint,13,opt,name=mark,proto3" json:"mark,omitempty"`
+	MirroredAt      int64                  `protobuf:"varint,14,opt,name=mirrored_at,json=mirroredAt,proto3" json:"mirrored_at,omitempty"`
+	Copied          [][]byte               `protobuf:"bytes,15,rep,name=copied,proto3" json:"copied,omitempty"`
+	Mirror          *Mirror                `protobuf:"bytes,16,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Throttled       bool                   `protobuf:"varint,17,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	GivesWay        bool                   `protobuf:"varint,18,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
+	DestinationLoad uint32                 `protobuf:"varint,19,opt,name=destination_load,json=destinationLoad,proto3" json:"destination_load,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Departure) Reset() {
@@ -1302,6 +1320,20 @@ func (x *Departure) GetThrottled() bool {
 		return x.Throttled
 	}
 	return false
+}
+
+func (x *Departure) GetGivesWay() bool {
+	if x != nil {
+		return x.GivesWay
+	}
+	return false
+}
+
+func (x *Departure) GetDestinationLoad() uint32 {
+	if x != nil {
+		return x.DestinationLoad
+	}
+	return 0
 }
 
 type Mirror struct {
@@ -1789,8 +1821,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\brevivals\x18\x05 \x01(\rR\brevivals\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12(\n" +
-	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\xc4\n" +
-	"\n" +
+	"\x05class\x18\a \x01(\v2\x12.meridian.v1.ClassR\x05class\"\x88\v\n" +
 	"\x04Host\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12/\n" +
 	"\x04disk\x18\x02 \x01(\v2\x1b.meridian.layout.DiskCreditR\x04disk\x12\x1c\n" +
@@ -1825,7 +1856,10 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"old_copies\x18. \x03(\v2$.meridian.layout.Host.OldCopiesEntryR\toldCopies\x12\x1d\n" +
 	"\n" +
 	"hurried_at\x18/ \x01(\x03R\thurriedAt\x12&\n" +
-	"\x0fsettling_in_log\x180 \x03(\x04R\rsettlingInLog\x1aU\n" +
+	"\x0fsettling_in_log\x180 \x03(\x04R\rsettlingInLog\x12!\n" +
+	"\fpaused_until\x181 \x01(\x03R\vpausedUntil\x12\x1f\n" +
+	"\vload_micros\x182 \x01(\x03R\n" +
+	"loadMicros\x1aU\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.meridian.layout.ServiceR\x05value:\x028\x01\x1aW\n" +
@@ -1901,7 +1935,7 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tin_rounds\x18\x04 \x01(\bR\binRounds\x12\x1a\n" +
 	"\bmirrored\x18\x05 \x01(\x04R\bmirrored\x12\x16\n" +
-	"\x06reader\x18\x06 \x01(\rR\x06reader\"\xef\x03\n" +
+	"\x06reader\x18\x06 \x01(\rR\x06reader\"\xb7\x04\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
@@ -1922,7 +1956,9 @@ const file_internal_statemachine_layout_layout_proto_rawDesc = "" +
 	"mirroredAt\x12\x16\n" +
 	"\x06copied\x18\x0f \x03(\fR\x06copied\x12/\n" +
 	"\x06mirror\x18\x10 \x01(\v2\x17.meridian.layout.MirrorR\x06mirror\x12\x1c\n" +
-	"\tthrottled\x18\x11 \x01(\bR\tthrottled\"\x9b\x02\n" +
+	"\tthrottled\x18\x11 \x01(\bR\tthrottled\x12\x1b\n" +
+	"\tgives_way\x18\x12 \x01(\bR\bgivesWay\x12)\n" +
+	"\x10destination_load\x18\x13 \x01(\rR\x0fdestinationLoad\"\x9b\x02\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12!\n" +

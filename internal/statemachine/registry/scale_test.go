@@ -463,5 +463,8 @@ func TestALargeOrderKeepsAllButTinyServicesOutOfABusyGroupsLog(t *testing.T) {
 		if copied := h.told[i].GetBegin().Throttled; copied != c.copied {
 			t.Errorf("%+v: it is to be a copy: %v", c, copied)
 		}
+		if givesWay := h.told[i].GetBegin().GivesWay; givesWay != (c.moves == 40 && !c.urgent) {
+			t.Errorf("%+v: it is to give way to calls: %v", c, givesWay)
+		}
 	}
 }

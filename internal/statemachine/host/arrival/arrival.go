@@ -33,6 +33,7 @@ type End struct {
 	env     *machine.Env
 	limits  *limits.Move
 	disk    *budgets.DiskCredit
+	load    *budgets.Load
 	modules *modules.Table
 
 	arrivals   map[grid.MoveID]*Arrival
@@ -48,9 +49,9 @@ type End struct {
 }
 
 // NewEnd returns an end with no moves.
-func NewEnd(env *machine.Env, disk *budgets.DiskCredit, table *modules.Table) End {
+func NewEnd(env *machine.Env, disk *budgets.DiskCredit, load *budgets.Load, table *modules.Table) End {
 	return End{
-		env: env, limits: &env.Limits.Move, disk: disk, modules: table,
+		env: env, limits: &env.Limits.Move, disk: disk, load: load, modules: table,
 		arrivals: map[grid.MoveID]*Arrival{}, copies: map[grid.MoveID]*Arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]takeover{},
 	}
 }
@@ -125,7 +126,8 @@ func (e *End) Expect(m *control.Expect, s Service) bool {
 func (e *End) reach(a *Arrival, state movestate.Destination, word control.Ready_Stage) {
 	a.State.Enter(state)
 	e.changeTasks(a.isFetched())
-	e.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
+	ready := &control.Ready{Move: uint64(a.move), Stage: word, LoadPermille: e.load.Permille()}
+	e.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: ready}})
 }
 
 // Pace changes a copy's rate or urgency, or has a staged one finished.

@@ -44,6 +44,7 @@ type End struct {
 	env    *machine.Env
 	limits *limits.Move
 	disk   *budgets.DiskCredit
+	load   *budgets.Load
 
 	departures map[grid.MoveID]*Departure
 	// mirroring has, by move, the departures from the state Near on. Only those need anything of an entry.
@@ -55,14 +56,16 @@ type End struct {
 	windows   int   // how many times Move.WindowBytes the mirrors' window is, in this entry
 	overdrawn int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 
+	pausedUntil grid.Time // see starts.go
+
 	changed        bool   // see TakeChanged
 	pairs, encoded []byte // scratch for sendWhole
 }
 
 // NewEnd returns an end with no moves.
-func NewEnd(env *machine.Env, disk *budgets.DiskCredit) End {
+func NewEnd(env *machine.Env, disk *budgets.DiskCredit, load *budgets.Load) End {
 	return End{
-		env: env, limits: &env.Limits.Move, disk: disk,
+		env: env, limits: &env.Limits.Move, disk: disk, load: load,
 		departures: map[grid.MoveID]*Departure{}, toward: map[grid.GroupID]int{}, oldCopies: map[grid.MoveID]*OldCopy{},
 	}
 }
@@ -123,12 +126,15 @@ type Departure struct {
 	Copied      mailbox.Pile // the held messages of which the destination has been sent copies: see held.go
 
 	env        *machine.Env
-	since      grid.Time // when it began to send, was verified, was frozen or was resumed
+	since      grid.Time // when it became near, began to send, was verified, was frozen or was resumed
 	paused     bool
 	throttled  bool // it has been given a rate, or one of its groups is busy
 	offer      Offer
 	mirror     *mirror   // from the state Mirroring on
 	mirroredAt grid.Time // when that began, for the receipt
+
+	givesWay        bool   // to calls: see starts.go
+	destinationLoad uint32 // in thousandths of a core
 
 	// A service that writes faster than its writes can be sent would never be frozen. So while there is a backlog
 	// it has a credit, which its writes use up and of which it earns back three quarters of what is sent, and it
@@ -150,6 +156,7 @@ func (e *End) Begin(m *control.Begin, s Service) *Departure {
 	offer := Offer{Space: s.Space(), Since: e.env.Index, Bytes: s.Size(), InRounds: m.Staged || e.limits.RoundsAboveBytes.Exceeded(s.Size())}
 	offer.Reader = grid.GroupID(m.Destination)
 	d := &Departure{env: e.env, Move: grid.MoveID(m.Move), Service: s, Destination: offer.Reader, offer: offer, State: movestate.Offering, throttled: m.Throttled}
+	d.givesWay = m.GivesWay
 	if m.Staged {
 		d.State = movestate.Staging
 	}
@@ -170,6 +177,7 @@ func (e *End) OnReady(from grid.GroupID, m *control.Ready) {
 	case d.State <= movestate.Offering && m.Stage == control.Ready_NEAR:
 		e.step(d, movestate.Near)
 		e.listMirror(d)
+		d.since, d.destinationLoad = e.env.Now, m.LoadPermille
 	case d.State == movestate.Mirroring && m.Stage == control.Ready_COPIED:
 		d.catchUpRecords()
 		// Counted in d.unacked, this would hold back the empty batch that an idle service's copies wait for.
@@ -193,38 +201,11 @@ func (e *End) Pace(m *control.Pace) {
 		if d.paused && d.State.IsSending() {
 			d.since = e.env.Now
 		}
-		d.throttled = d.throttled || m.BytesPerSecond != 0
+		d.throttled, d.givesWay = d.throttled || m.BytesPerSecond != 0, d.givesWay && !m.Urgent
 		if d.paused = m.Paused; d.State.IsStaged() && !m.Staged {
 			e.step(d, movestate.Offering)
 		}
 	}
-}
-
-// startBytes is the work of starting any mirror, as a number of bytes that take as long to read and send.
-const startBytes = 16 << 10
-
-// startMirrors starts those that wait, as far as this entry has time and their streams have room. It returns when it wants the next entry.
-func (e *End) startMirrors() (wake grid.Time) {
-	var sent headway
-	wake, work := grid.Never, int64(0)
-	for _, d := range e.mirroring {
-		if d.State != movestate.Near {
-			continue
-		}
-		if sent == nil {
-			sent = e.headway()
-		}
-		if e.limits.StartBytes.Reached(work) {
-			return e.env.Now.Add(e.limits.DrainInterval.Use())
-		}
-		if e.goesInLog(d) && e.crowds(d, sent) {
-			wake = e.env.Now.Add(e.limits.WaveInterval.Use()) // an acknowledgement brings an entry sooner
-			continue
-		}
-		work += e.startMirror(d)
-		sent[d.Destination] += d.unacked
-	}
-	return wake
 }
 
 // startMirror returns its work, in bytes.
@@ -276,7 +257,7 @@ func (e *End) Advance(observations *control.Observations, hurried bool) grid.Tim
 	e.pumpedAt = e.env.Now
 	wake := e.env.Now.Add(e.limits.DrainInterval.Get()) // the seals of an entry that hurries must not wait behind whole services
 	if !hurried || !observations.GetMayFreeze() {
-		wake = e.startMirrors()
+		wake = e.startMirrors(observations.GetOverloaded())
 	}
 	for _, d := range e.mirroring {
 		if d.mirror == nil || d.State.IsFrozen() {

@@ -13,7 +13,7 @@ import (
 
 // Save adds all moves and old copies to a checkpoint's message.
 func (e *End) Save(saved *layout.Host) {
-	saved.PumpedAt, saved.Overdrawn = int64(e.pumpedAt), e.overdrawn
+	saved.PumpedAt, saved.Overdrawn, saved.PausedUntil = int64(e.pumpedAt), e.overdrawn, int64(e.pausedUntil)
 	for _, move := range movestate.InOrder(e.departures) {
 		saved.Departures = append(saved.Departures, e.departures[move].save())
 	}
@@ -25,7 +25,7 @@ func (e *End) Save(saved *layout.Host) {
 
 // Load undoes Save, but for the departures. Each of those is for Resume.
 func (e *End) Load(saved *layout.Host) {
-	e.pumpedAt, e.overdrawn = grid.Time(saved.PumpedAt), saved.Overdrawn
+	e.pumpedAt, e.overdrawn, e.pausedUntil = grid.Time(saved.PumpedAt), saved.Overdrawn, grid.Time(saved.PausedUntil)
 	for move, old := range saved.OldCopies {
 		e.oldCopies[grid.MoveID(move)] = &OldCopy{Space: store.SpaceID(old.Space), offer: loadOffer(old.Offer), freeAt: grid.Time(old.FreeAt), Sum: old.Sum.Load()}
 	}
@@ -38,6 +38,7 @@ func (e *End) Resume(saved *layout.Departure, s Service) *Departure {
 		State: min(movestate.Source(saved.State), movestate.Abandoned), since: grid.Time(saved.Since), paused: saved.Paused, offer: loadOffer(saved.Offer),
 		credit: saved.Credit, slowed: saved.Slowed, sentBytes: saved.SentBytes, reportAt: grid.Time(saved.ReportAt),
 		throttled: saved.Throttled, unacked: saved.Unacked, mark: saved.Mark, mirroredAt: grid.Time(saved.MirroredAt),
+		givesWay: saved.GivesWay, destinationLoad: saved.DestinationLoad,
 	}
 	for _, message := range saved.Copied {
 		d.Copied.Add(message)
@@ -64,6 +65,7 @@ func (d *Departure) save() *layout.Departure {
 		Move: uint64(d.Move), Service: uint32(d.Service.ID()), Destination: uint32(d.Destination), State: uint32(d.State), Since: int64(d.since),
 		Paused: d.paused, Throttled: d.throttled, Offer: d.offer.save(), Credit: d.credit, Slowed: d.slowed, SentBytes: d.sentBytes, ReportAt: int64(d.reportAt),
 		Unacked: d.unacked, Mark: d.mark, MirroredAt: int64(d.mirroredAt), Copied: d.Copied.Messages, Mirror: d.mirror.save(),
+		GivesWay: d.givesWay, DestinationLoad: d.destinationLoad,
 	}
 }
 

@@ -66,11 +66,14 @@ func (c *Coordinator) job(m *record.Move) schedule.Job {
 // busySlowdown is that of a group whose calls take two fifths of its time. One that is nearly idle comes to half of that in a drain.
 const busySlowdown = 800
 
+// givesWay reports whether a move may take longer for the sake of its groups' calls.
+func givesWay(m *record.Move) bool { return m.OfMany && !m.Urgent }
+
 // sparesLogs reports whether a move is to be a copy even if it is small enough for the logs. A copy costs more, but has only idle time.
 // In the log a few hundred KiB hold up all calls of both groups for as long as an entry or two take, and a large order would do so again and again.
 func (c *Coordinator) sparesLogs(m *record.Move) bool {
 	percent, named := c.slowdownOf(m)
-	return m.OfMany && !m.Urgent && c.limits.MoveCostBytes.Exceeded(m.View.Bytes) && (!named || percent >= busySlowdown)
+	return givesWay(m) && c.limits.MoveCostBytes.Exceeded(m.View.Bytes) && (!named || percent >= busySlowdown)
 }
 
 // slowdownOf returns the larger of those that a move's groups have named.

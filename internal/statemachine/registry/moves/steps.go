@@ -40,7 +40,7 @@ func (c *Coordinator) start(m *record.Move) {
 	case v.Phase == apiv1.Phase_PHASE_QUEUED:
 		c.enter(m, apiv1.Phase_PHASE_COPYING)
 		begin := &control.Begin{Move: v.Id, Service: m.Service, Destination: v.Destination, Staged: v.Staged}
-		begin.Throttled = v.RateLimit != 0 || c.sparesLogs(m)
+		begin.Throttled, begin.GivesWay = v.RateLimit != 0 || c.sparesLogs(m), givesWay(m)
 		c.tell(v.Source, &control.Message{Kind: &control.Message_Begin{Begin: begin}})
 	}
 	c.gotOn(m)

@@ -1,0 +1,62 @@
+package departure
+
+import (
+	"time"
+
+	"meridian/internal/protocol/grid"
+	"meridian/internal/statemachine/movestate"
+)
+
+// A move's work in the logs begins with its mirror. The source reads a small service then, and all the rest follows from that: the
+// destination's entry that stores it, its seal, its row, its takeover, and the garbage of all those. No call can run meanwhile, at either end.
+//
+// So one rule spreads that work. Each start is followed by a pause, in proportion to its work and to the load of the busier of its two groups.
+// A large order's services wait for the pause to end before they go through the logs. Calls then meet one of them at a time, and a group with few
+// calls is drained at full speed. See journal/a-large-orders-stall.md.
+
+// startBytes is the work of starting any mirror, as a number of bytes that take as long to read and send.
+const startBytes = 16 << 10
+
+// startMirrors starts those that wait, as far as this entry has time and their streams have room. It returns when it wants the next entry.
+// An overloaded group makes no pauses, since its moves may be the cure.
+func (e *End) startMirrors(overloaded bool) (wake grid.Time) {
+	var sent headway
+	wake, entryWork := grid.Never, int64(0)
+	for _, d := range e.mirroring {
+		if d.State != movestate.Near {
+			continue
+		}
+		if sent == nil {
+			sent = e.headway()
+		}
+		if e.limits.StartBytes.Reached(entryWork) {
+			return e.env.Now.Add(e.limits.DrainInterval.Use())
+		}
+		if !overloaded && e.awaitsPause(d) {
+			wake = min(wake, e.pausedUntil)
+			continue
+		}
+		if e.goesInLog(d) && e.crowds(d, sent) {
+			wake = min(wake, e.env.Now.Add(e.limits.WaveInterval.Use())) // an acknowledgement brings an entry sooner
+			continue
+		}
+		work := e.startMirror(d)
+		e.pauseAfter(d, work)
+		entryWork += work
+		sent[d.Destination] += d.unacked
+	}
+	return wake
+}
+
+// awaitsPause reports whether a move has to let calls go first. A copy's bulk has only idle time anyway.
+func (e *End) awaitsPause(d *Departure) bool {
+	return d.givesWay && e.env.Now < e.pausedUntil && !e.limits.LongestPause.Reached(e.env.Now.Sub(d.since)) && e.goesInLog(d)
+}
+
+// pauseAfter counts from the entry before this one, so that the time between entries doesn't lower the rate.
+func (e *End) pauseAfter(d *Departure, work int64) {
+	busy := int64(e.limits.BusyPermille.Get())
+	load := e.limits.BusyPermille.Clamp(int(max(e.load.Permille(), d.destinationLoad)))
+	pause := time.Duration(work*1000/e.limits.BusyBytesPerMs.Use()*int64(load)/busy) * time.Microsecond
+	e.pausedUntil = min(max(e.pausedUntil, e.env.Before).Add(pause), e.env.Now.Add(e.limits.LongestPause.Get()))
+}
