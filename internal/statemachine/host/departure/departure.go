@@ -249,7 +249,8 @@ func (e *End) follow(d *Departure) {
 }
 
 // Advance ends an entry for each move, and returns when it wants the next. A hurried entry has run no handlers, for the sake of a seal.
-func (e *End) Advance(observations *control.Observations, hurried bool) grid.Time {
+// A backlogged one has had no time for some calls.
+func (e *End) Advance(observations *control.Observations, hurried, backlogged bool) grid.Time {
 	roundTrip := time.Duration(observations.GetRoundTripMicros()) * time.Microsecond
 	e.windows = min(max(int(roundTrip/e.limits.WindowRoundTrip.Use()), 1), maxWindows)
 	spare := e.DrainRate()*e.limits.DrainBurst.Clamp(e.env.Now.Sub(e.pumpedAt)).Microseconds()/1000 - e.overdrawn
@@ -257,7 +258,7 @@ func (e *End) Advance(observations *control.Observations, hurried bool) grid.Tim
 	e.pumpedAt = e.env.Now
 	wake := e.env.Now.Add(e.limits.DrainInterval.Get()) // the seals of an entry that hurries must not wait behind whole services
 	if !hurried || !observations.GetMayFreeze() {
-		wake = e.startMirrors(observations.GetOverloaded())
+		wake = e.startMirrors(backlogged, observations.GetOverloaded())
 	}
 	for _, d := range e.mirroring {
 		if d.mirror == nil || d.State.IsFrozen() {

@@ -11,15 +11,15 @@ import (
 // destination's entry that stores it, its seal, its row, its takeover, and the garbage of all those. No call can run meanwhile, at either end.
 //
 // So one rule spreads that work. Each start is followed by a pause, in proportion to its work and to the load of the busier of its two groups.
-// A large order's services wait for the pause to end before they go through the logs. Calls then meet one of them at a time, and a group with few
-// calls is drained at full speed. See journal/a-large-orders-stall.md.
+// A large order's services go through the logs only when the pause has ended and no call is waiting. Calls then meet one of them at a time,
+// and a group with few calls is drained at full speed. See journal/a-large-orders-stall.md.
 
 // startBytes is the work of starting any mirror, as a number of bytes that take as long to read and send.
 const startBytes = 16 << 10
 
 // startMirrors starts those that wait, as far as this entry has time and their streams have room. It returns when it wants the next entry.
-// An overloaded group makes no pauses, since its moves may be the cure.
-func (e *End) startMirrors(overloaded bool) (wake grid.Time) {
+// It is told whether this one leaves calls waiting. A group that was overloaded before its moves makes no pauses, since they may be the cure.
+func (e *End) startMirrors(backlogged, overloaded bool) (wake grid.Time) {
 	var sent headway
 	wake, entryWork := grid.Never, int64(0)
 	for _, d := range e.mirroring {
@@ -32,8 +32,8 @@ func (e *End) startMirrors(overloaded bool) (wake grid.Time) {
 		if e.limits.StartBytes.Reached(entryWork) {
 			return e.env.Now.Add(e.limits.DrainInterval.Use())
 		}
-		if !overloaded && e.awaitsPause(d) {
-			wake = min(wake, e.pausedUntil)
+		if !overloaded && e.awaitsCalls(d, backlogged) {
+			wake = min(wake, max(e.pausedUntil, e.env.Now))
 			continue
 		}
 		if e.goesInLog(d) && e.crowds(d, sent) {
@@ -48,9 +48,9 @@ func (e *End) startMirrors(overloaded bool) (wake grid.Time) {
 	return wake
 }
 
-// awaitsPause reports whether a move has to let calls go first. A copy's bulk has only idle time anyway.
-func (e *End) awaitsPause(d *Departure) bool {
-	return d.givesWay && e.env.Now < e.pausedUntil && !e.limits.LongestPause.Reached(e.env.Now.Sub(d.since)) && e.goesInLog(d)
+// awaitsCalls reports whether a move has to let calls go first. A copy's bulk has only idle time anyway.
+func (e *End) awaitsCalls(d *Departure, backlogged bool) bool {
+	return d.givesWay && (backlogged || e.env.Now < e.pausedUntil) && !e.limits.LongestPause.Reached(e.env.Now.Sub(d.since)) && e.goesInLog(d)
 }
 
 // pauseAfter counts from the entry before this one, so that the time between entries doesn't lower the rate.
