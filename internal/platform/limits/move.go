@@ -19,6 +19,8 @@ type Move struct {
 	// BusyBytesPerMs is how fast a large order spends such work if one of its groups is busy, which is about a twentieth of a core.
 	// With half of that load it goes twice as fast.
 	BusyBytesPerMs DiskBytes `default:"6KiB" draw:"64B.."`
+	// PauseForOne is the most of that rate's time that one service may take. A larger one is copied, in the time that calls leave.
+	PauseForOne Duration `default:"25ms" draw:"1ms.."`
 	// LongestPause is how long a move waits for that at most. It is well under Registry.HaltingAfter, from which more would be begun.
 	LongestPause Duration `default:"500ms" draw:"1ms..500ms"`
 	// NoteRecordsTime is how long a mirror that can't send yet only notes which of its service's records change. It bounds those notes.

@@ -17,6 +17,10 @@ func (g *bench) beBusy(calls uint64) {
 	}
 }
 
+func (g *bench) beginGivingWay(id grid.ServiceID) {
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: uint64(id), Service: uint32(id), Destination: 1, GivesWay: true}}}).Encode())
+}
+
 // Starting a, with its 44 KiB, is 10 ms' worth of a busy group's rate.
 func TestALargeOrdersServicesGoThroughTheLogsOfBusyGroupsOneAtATime(t *testing.T) {
 	const ms = time.Millisecond
@@ -69,10 +73,34 @@ func TestALargeOrdersServicesGoThroughTheLogsOfBusyGroupsOneAtATime(t *testing.T
 	}
 }
 
+func TestALargeOrderStartsNoServiceInAnEntryThatLeavesCallsWaiting(t *testing.T) {
+	g := newBench(t)
+	g.beginGivingWay(b)
+	g.flood(a)
+	g.ready(b, control.Ready_NEAR)
+	g.wait(100 * time.Millisecond)
+	g.expect(g.departure(2).State == movestate.Near, "true")
+	for range 500 {
+		g.apply(nil)
+	}
+	g.expect(g.departure(2).State == movestate.Near, "false")
+}
+
+func TestALargeOrderCopiesAServiceThatWouldHoldUpABusyGroupsCalls(t *testing.T) {
+	for calls, copies := range map[uint64]string{10: "0", 100: "1"} {
+		g := newBench(t)
+		g.beBusy(calls)
+		pairsOf{g.host.rows[b].service}.Insert([]byte("Dm"), make([]byte, 200<<10))
+		g.beginGivingWay(b)
+		g.ready(b, control.Ready_NEAR)
+		g.expect(len(g.host.departures.Offered()), copies)
+	}
+}
+
 func TestAGroupWhoseMovesAwaitAPauseAsksForAnEntryAtItsEnd(t *testing.T) {
 	g := newBench(t)
 	for _, id := range []grid.ServiceID{a, b} {
-		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: uint64(id), Service: uint32(id), Destination: 1, GivesWay: true}}}).Encode())
+		g.beginGivingWay(id)
 		g.stream(1, (&control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(id), LoadPermille: 900}}}).Encode())
 	}
 	entry, err := machine.OpenEntry(machine.Entry(g.now, nil, nil))

@@ -22,10 +22,13 @@ func (d *Departure) Weight() int64 {
 }
 
 // goesInLog reports whether the move would go through the logs if its mirror started now. Only a copy can keep to a rate, so
-// a move that has one does so only if it is no more than a batch.
+// a move that has one does so only if it is no more than a batch. One that gives way to calls must not hold them up for long: see starts.go.
 func (e *End) goesInLog(d *Departure) bool {
 	keepsToRate := d.throttled && e.limits.BatchBytes.Exceeded(int(d.Service.Save().Bytes))
-	return !d.offer.InRounds && !keepsToRate && !e.limits.SmallBytes.Exceeded(d.Weight())
+	if d.offer.InRounds || keepsToRate || e.limits.SmallBytes.Exceeded(d.Weight()) {
+		return false
+	}
+	return !d.givesWay || !e.limits.PauseForOne.Exceeded(e.pauseFor(d, d.Weight()))
 }
 
 // wentInLog is for the offer of a move whose mirror has started.

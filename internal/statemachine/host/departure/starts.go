@@ -12,7 +12,8 @@ import (
 //
 // So one rule spreads that work. Each start is followed by a pause, in proportion to its work and to the load of the busier of its two groups.
 // A large order's services go through the logs only when the pause has ended and no call is waiting. Calls then meet one of them at a time,
-// and a group with few calls is drained at full speed. See journal/a-large-orders-stall.md.
+// and a group with few calls is drained at full speed.
+// A service that would call for a long pause is copied instead. See journal/a-large-orders-stall.md.
 
 // startBytes is the work of starting any mirror, as a number of bytes that take as long to read and send.
 const startBytes = 16 << 10
@@ -41,7 +42,7 @@ func (e *End) startMirrors(backlogged, overloaded bool) (wake grid.Time) {
 			continue
 		}
 		work := e.startMirror(d)
-		e.pauseAfter(d, work)
+		e.pause(e.pauseFor(d, work))
 		entryWork += work
 		sent[d.Destination] += d.unacked
 	}
@@ -53,10 +54,14 @@ func (e *End) awaitsCalls(d *Departure, backlogged bool) bool {
 	return d.givesWay && (backlogged || e.env.Now < e.pausedUntil) && !e.limits.LongestPause.Reached(e.env.Now.Sub(d.since)) && e.goesInLog(d)
 }
 
-// pauseAfter counts from the entry before this one, so that the time between entries doesn't lower the rate.
-func (e *End) pauseAfter(d *Departure, work int64) {
+// pauseFor returns the pause that some of a move's work calls for.
+func (e *End) pauseFor(d *Departure, work int64) time.Duration {
 	busy := int64(e.limits.BusyPermille.Get())
 	load := e.limits.BusyPermille.Clamp(int(max(e.load.Permille(), d.destinationLoad)))
-	pause := time.Duration(work*1000/e.limits.BusyBytesPerMs.Use()*int64(load)/busy) * time.Microsecond
-	e.pausedUntil = min(max(e.pausedUntil, e.env.Before).Add(pause), e.env.Now.Add(e.limits.LongestPause.Get()))
+	return time.Duration(work*1000/e.limits.BusyBytesPerMs.Use()*int64(load)/busy) * time.Microsecond
+}
+
+// pause counts from the entry before this one, so that the time between entries doesn't lower the rate.
+func (e *End) pause(d time.Duration) {
+	e.pausedUntil = min(max(e.pausedUntil, e.env.Before).Add(d), e.env.Now.Add(e.limits.LongestPause.Get()))
 }
