@@ -17,7 +17,7 @@ type Move struct {
 	// BusyPermille is the share of a core, in thousandths and by their fuel, from which a group's calls make it busy.
 	BusyPermille Count `default:"150" draw:"1..1000"`
 	// BusyBytesPerMs is how fast a large order spends such work if one of its groups is busy, which is about a twentieth of a core.
-	// With half of that load it goes twice as fast.
+	// With half of that load it goes four times as fast.
 	BusyBytesPerMs DiskBytes `default:"6KiB" draw:"64B.."`
 	// PauseForOne is the most of that rate's time that one service may take. A larger one is copied, in the time that calls leave.
 	PauseForOne Duration `default:"25ms" draw:"1ms.."`

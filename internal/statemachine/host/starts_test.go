@@ -34,7 +34,7 @@ func TestALargeOrdersServicesGoThroughTheLogsOfBusyGroupsOneAtATime(t *testing.T
 		{name: "both are idle"},
 		{name: "the source is busy", calls: 100, leastWait: 10 * ms, longestWait: 12 * ms}, // its calls have left records
 		{name: "the destination is busy", destinationLoad: 900, leastWait: 10 * ms, longestWait: 11 * ms},
-		{name: "it is half as busy", destinationLoad: 75, leastWait: 5 * ms, longestWait: 6 * ms},
+		{name: "it is half as busy", destinationLoad: 75, leastWait: 2 * ms, longestWait: 3 * ms},
 		{name: "the wait has a bound", destinationLoad: 900, longestPause: 3 * ms, leastWait: 3 * ms, longestWait: 3 * ms},
 		{name: "the order is small", calls: 100, small: true},
 		{name: "the move has become urgent", calls: 100, urgent: true},

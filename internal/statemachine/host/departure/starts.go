@@ -10,7 +10,8 @@ import (
 // A move's work in the logs begins with its mirror. The source reads a small service then, and all the rest follows from that: the
 // destination's entry that stores it, its seal, its row, its takeover, and the garbage of all those. No call can run meanwhile, at either end.
 //
-// So one rule spreads that work. Each start is followed by a pause, in proportion to its work and to the load of the busier of its two groups.
+// So one rule spreads that work. Each start is followed by a pause, in proportion to its work and to the square of the load of the busier of its
+// two groups: with more load, more calls meet that work, and their queue takes longer to drain.
 // A large order's services go through the logs only when the pause has ended and no call is waiting. Calls then meet one of them at a time,
 // and a group with few calls is drained at full speed.
 // A service that would call for a long pause is copied instead. See journal/a-large-orders-stall.md.
@@ -57,8 +58,8 @@ func (e *End) awaitsCalls(d *Departure, backlogged bool) bool {
 // pauseFor returns the pause that some of a move's work calls for.
 func (e *End) pauseFor(d *Departure, work int64) time.Duration {
 	busy := int64(e.limits.BusyPermille.Get())
-	load := e.limits.BusyPermille.Clamp(int(max(e.load.Permille(), d.destinationLoad)))
-	return time.Duration(work*1000/e.limits.BusyBytesPerMs.Use()*int64(load)/busy) * time.Microsecond
+	load := int64(e.limits.BusyPermille.Clamp(int(max(e.load.Permille(), d.destinationLoad))))
+	return time.Duration(work*1000/e.limits.BusyBytesPerMs.Use()*load*load/(busy*busy)) * time.Microsecond
 }
 
 // pause counts from the entry before this one, so that the time between entries doesn't lower the rate.
