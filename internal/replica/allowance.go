@@ -65,14 +65,13 @@ func (b *allowance) work(interval time.Duration, l *limits.Set) time.Duration {
 	return l.Replica.MaxWork.Clamp(time.Duration(span * speed))
 }
 
-// busyShare returns for what share of the time since it was last called the machine lane has done work that longer entries make cheaper,
-// and the same by the handlers' fuel. They save a few microseconds of each step, so a long step counts only as shortStep.
-func (b *allowance) busyShare(now time.Duration) (share, byFuel float64) {
-	period, work := float64(now-b.lookedAt+1), max(b.last.turns.Work-b.looked.turns.Work, 0)
-	share = float64(b.last.busy-b.looked.busy) / period
-	if short := shortStep * time.Duration(b.last.turns.Steps-b.looked.turns.Steps); work > short && short > 0 {
-		share, work = share*float64(short)/float64(work), short
+// busyShare returns for what share of the time since it was last called the machine lane has done work that longer entries make cheaper.
+// They save a few microseconds of each step, so a long step counts only as shortStep.
+func (b *allowance) busyShare(now time.Duration) float64 {
+	share := float64(b.last.busy-b.looked.busy) / float64(now-b.lookedAt+1)
+	if work, short := b.last.turns.Work-b.looked.turns.Work, shortStep*time.Duration(b.last.turns.Steps-b.looked.turns.Steps); work > short && short > 0 {
+		share *= float64(short) / float64(work)
 	}
 	b.lookedAt, b.looked = now, b.last
-	return share, float64(work) / period
+	return share
 }

@@ -41,7 +41,7 @@ func TestLongCallsAreNoReasonForLongEntries(t *testing.T) {
 	for steps, want := range map[int64]float64{100_000: 0.8, 16_000: 0.8, 1600: 0.08} {
 		var b allowance
 		b.observe(laneTimes{busy: 800 * time.Millisecond, turns: host.Turns{Work: 800 * time.Millisecond, Steps: steps}})
-		if got, _ := b.busyShare(time.Second); got < want*0.99 || got > want*1.01 {
+		if got := b.busyShare(time.Second); got < want*0.99 || got > want*1.01 {
 			t.Errorf("with %d steps the share is %.2f, want %.2f", steps, got, want)
 		}
 	}

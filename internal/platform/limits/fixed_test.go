@@ -36,7 +36,7 @@ var fixed = map[string]string{
 		budgets.OutcomeWork budgets.RecordWork budgets.ReviewWork budgets.ReadByteWork budgets.UndoByteWork budgets.WriteByteWork host.tolerance host.fullWeight
 		host.absenceChecks host.maxTrials host.maxHops calls.LeastToAsk sessions.minorShare host.writeMemory host.longShare modules.turnShare host.lapSlack stream.spareSenders stream.leastRoundBytes router.maxRenumbered
 		schedule.hotLoad moves.busySlowdown schedule.muchBetter moves.nearlyCopied registry.addressShare registry.migrationShare registry.moduleShare placement.BudgetShare transfer.asMuch transfer.slowFactor transfer.usualStripes transfer.cachingPerKey transfer.cachingPayback replica.entryOverheadBytes replica.ackDelay replica.replaySteps replica.gainPart replica.retellRatio
-		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
+		replica.provenFor replica.provenPatience replica.wakeUps replica.usualWindows replica.usualIdleTicks replica.staleWindows replica.pingsPerWindow replica.tenures host.KeptWeight replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `mailbox.MessageBytes mailbox.HoldBytes budgets.PeerBytes budgets.SessionBytes budgets.TicketBytes
 		budgets.TimerBytes budgets.RequestBytes budgets.CallBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed transfer.outrun transfer.firstOverrunShift transfer.catchUpBytesPerSecond replica.guessedSpeed`,

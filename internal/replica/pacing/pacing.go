@@ -5,7 +5,7 @@
 //
 //   - The cost of a commit: its time beyond the network's round trip. That rises when cores or disks are crowded, which fewer
 //     entries relieve. Distance is no cost, since any number of entries can be on the wire.
-//   - BusyGap, times the square of the share of the time in which the state machine works for calls (shares.go). A busy group has better uses for
+//   - BusyGap, times the square of the share of the time in which the state machine works. A busy group has better uses for
 //     its cores than small entries, and one that has room has none.
 //   - A little more than the pause between rounds of frames to other groups. What a sooner entry produced would only wait for
 //     the round, and a call would wait twice: for its entry, and then for its frame.
@@ -49,7 +49,7 @@ type Pacer struct {
 // New returns a Pacer that has measured nothing.
 func New(l *limits.Replica) Pacer { return Pacer{limits: l} }
 
-// Observe takes, at each tick, the round trip to the nearest majority, for what share of the tick the state machine worked for calls, and
+// Observe takes, at each tick, the round trip to the nearest majority, for what share of the tick the state machine worked, and
 // the usual pause between rounds of frames.
 func (p *Pacer) Observe(roundTrip time.Duration, busyShare float64, pause time.Duration) {
 	p.roundTrip, p.pause = roundTrip, pause+pause/usualRounds

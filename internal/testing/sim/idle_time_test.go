@@ -46,29 +46,3 @@ func TestALeaderSpendsIdleTimeOnEntriesUnlessAFollowerNeedsIt(t *testing.T) {
 		mend()
 	})
 }
-
-// Handlers that take seven times as long stand for all that a move adds to the entries.
-func TestWhatAMoveAddsToEntriesDoesNotLengthenTheirGap(t *testing.T) {
-	scenario(t, calm(2, 3), func(s *simulation) {
-		g := s.groups[0]
-		for _, m := range g.members {
-			m.hardware.Pace = 1
-		}
-		services := s.deployOn(0, 0)
-		entries := func(pace float64) uint64 {
-			g.leader().hardware.Pace = pace
-			defer s.keepCalling(services[0], 500*time.Microsecond, testservice.Task{Work: 40 * time.Microsecond})()
-			s.pass(2 * time.Second)
-			before := g.leader().applied
-			s.pass(time.Second)
-			return g.leader().applied - before
-		}
-		dearCalls, usual := entries(7), entries(1)
-		s.expect(dearCalls < usual*2/3, "there are %d entries a second when calls keep the leader busy, and usually %d", dearCalls, usual)
-		_, mend := s.moveShortOfFreeze(services[1])
-		moving := entries(7)
-		s.expect(moving > dearCalls*4/3, "there are %d when a move does, and %d when calls do", moving, dearCalls)
-		g.leader().hardware.Pace = 1
-		mend()
-	})
-}
