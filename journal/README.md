@@ -51,7 +51,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [idle-cores](idle-cores.md): copies on machines of two cores, and why yielding gives no priority there.
 - [calls-before-an-order](calls-before-an-order.md): tiny moves, short gaps and late checkpoints during an order.
 - [fresh-memory](fresh-memory.md): a huge page and the collector's sweeping each held a leader for 10 ms; the C library's arenas.
-- [a-large-orders-stall](a-large-orders-stall.md): entries timed by kind of work, a gap that only calls set, and a pause after each small service.
+- [a-large-orders-stall](a-large-orders-stall.md): entries timed by kind of work, a pause after each small service, and a held gap that gained nothing.
 - [one-rate](one-rate.md): pacing copies by the callers' waits, and what a wave shares at its two ends.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
