@@ -84,7 +84,7 @@ The pauses lowered the stall for three seeds of four, each time on a slower host
 - **Collections.** An order raises a leader's garbage from 22 to between 40 and 100 MiB a second, so it marks for 3 to 7% of the time. In the records of 14 leaders, 23 to 78% of the entries of over 8 ms fell in those spells. The marker keeps the core for up to 7 ms when an entry yields.
   Half of the garbage is copies of the log's bytes: the frame, the entry, Raft's clone of it, the slice and its frame. One run with twelve times the slack took 1,271 MiB, on too noisy a host to show a gain.
 - **Modules.** Each that a destination lacks is one entry of 2 MB, which no pause divides. Proposing it took 2 to 3 ms and once 22, and a leader's other work then held the core for 3 to 10 ms at a time. Two come in the order's first 100 ms, which is where the best runs have their stalls.
-  Moves also wait for the compiler. That probably is why the small order of `upheaval` began 2 to 4.5 s late, and why `hot-group` took 10 to 14 s without `--cache`, with or without these changes, on cores that were all full.
+  Moves also wait for the compiler. That probably is why the small order of `upheaval` began 2 to 4.5 s late, and why `hot-group` took 9.6 and 14.5 s without `--cache`, with or without these changes, on cores that were all full.
 - **The core has little to spare.** On the slow host a leader's calls take 70% of it. A burst, a collection and a checkpoint together then make a backlog, whatever the moves' pace. The pauses also carry the tiny moves into later bursts.
 - **A start costs 0.15 to 0.35 ms,** mostly in Pebble's seeks, though the pairs are in the cache. The cache can't list a space's keys.
 
