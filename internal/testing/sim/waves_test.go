@@ -119,3 +119,26 @@ func TestASourceWithSlowDisksAbortsNoMoveAndNoStaging(t *testing.T) {
 		})
 	}
 }
+
+// At 64 bytes a millisecond each start calls for a pause of over 250 ms, so most of these moves wait as long as any may.
+func TestALargeOrderThatGivesWayToCallsOutlivesItsSourcesLeader(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.BusyPermille.Set(1)
+		l.Move.BusyBytesPerMs.Set(64)
+		l.Move.PauseForOne.Set(time.Second)
+	}
+	scenario(t, shape, func(s *simulation) {
+		services, order := s.crowdOn(40, 1<<10)
+		defer s.keepCalling(services[39], 2*time.Millisecond, testservice.Task{Writes: 1, Work: 50 * time.Microsecond})()
+		s.pass(time.Second)
+		moves := s.give(order).Moves
+		s.pass(300 * time.Millisecond)
+		done := slices.DeleteFunc(s.listMoves(&apiv1.ListMovesRequest{Order: moves[0].Order}), func(m *apiv1.Move) bool { return m.Receipt == nil })
+		s.expect(len(done) <= 3, "%d services have moved in the time of two pauses", len(done))
+		s.repairAfter(2*time.Second, s.killOne(s.groups[0].leader()))
+		for _, m := range moves {
+			s.expectDone(m.Id)
+		}
+	})
+}
