@@ -1073,8 +1073,8 @@ type UpgradeRequest struct {
 	Missed []*ClassMigration `protobuf:"bytes,424,rep,name=missed,proto3" json:"missed,omitempty"`
 	// What all of the class's partitions have recorded, as Inspect lists it. The registry keeps it from now on.
 	History *MigrationHistory `protobuf:"bytes,425,opt,name=history,proto3" json:"history,omitempty"`
-	// For a partition: give up the migrations whose record a revival has lost. If this upgrade repeats one of them, only those before it.
-	SkipLost      bool `protobuf:"varint,426,opt,name=skip_lost,json=skipLost,proto3" json:"skip_lost,omitempty"`
+	// For a partition: the migrations that are in force with the module, whatever the records say. The upgrade's own is added to them.
+	InForce       *StatedMigrations `protobuf:"bytes,427,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,11 +1165,56 @@ func (x *UpgradeRequest) GetHistory() *MigrationHistory {
 	return nil
 }
 
-func (x *UpgradeRequest) GetSkipLost() bool {
+func (x *UpgradeRequest) GetInForce() *StatedMigrations {
 	if x != nil {
-		return x.SkipLost
+		return x.InForce
 	}
-	return false
+	return nil
+}
+
+// StatedMigrations are some that a class has had, in order. A migration's second run is NAME#2.
+type StatedMigrations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatedMigrations) Reset() {
+	*x = StatedMigrations{}
+	mi := &file_api_v1_services_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatedMigrations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatedMigrations) ProtoMessage() {}
+
+func (x *StatedMigrations) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatedMigrations.ProtoReflect.Descriptor instead.
+func (*StatedMigrations) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StatedMigrations) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 // A ClassMigration is one that each instance of a class runs once.
@@ -1184,7 +1229,7 @@ type ClassMigration struct {
 
 func (x *ClassMigration) Reset() {
 	*x = ClassMigration{}
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1241,7 @@ func (x *ClassMigration) String() string {
 func (*ClassMigration) ProtoMessage() {}
 
 func (x *ClassMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[15]
+	mi := &file_api_v1_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1254,7 @@ func (x *ClassMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassMigration.ProtoReflect.Descriptor instead.
 func (*ClassMigration) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClassMigration) GetName() string {
@@ -1244,7 +1289,7 @@ type MigrationHistory struct {
 
 func (x *MigrationHistory) Reset() {
 	*x = MigrationHistory{}
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1301,7 @@ func (x *MigrationHistory) String() string {
 func (*MigrationHistory) ProtoMessage() {}
 
 func (x *MigrationHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[16]
+	mi := &file_api_v1_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1314,7 @@ func (x *MigrationHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationHistory.ProtoReflect.Descriptor instead.
 func (*MigrationHistory) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MigrationHistory) GetMigrations() []*ClassMigration {
@@ -1298,7 +1343,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1355,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[17]
+	mi := &file_api_v1_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1368,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpgradeResponse) GetService() *Service {
@@ -1365,7 +1410,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1422,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[18]
+	mi := &file_api_v1_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1435,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteRequest) GetAddress() string {
@@ -1420,7 +1465,7 @@ type Exported struct {
 
 func (x *Exported) Reset() {
 	*x = Exported{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1477,7 @@ func (x *Exported) String() string {
 func (*Exported) ProtoMessage() {}
 
 func (x *Exported) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1490,7 @@ func (x *Exported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exported.ProtoReflect.Descriptor instead.
 func (*Exported) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Exported) GetAddress() string {
@@ -1485,7 +1530,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1542,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1555,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1535,7 +1580,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1592,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1605,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListServicesRequest) GetSearch() string {
@@ -1624,7 +1669,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1681,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[22]
+	mi := &file_api_v1_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1694,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1693,7 +1738,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1750,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[23]
+	mi := &file_api_v1_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1763,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportRequest) GetAddress() string {
@@ -1757,7 +1802,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1814,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[24]
+	mi := &file_api_v1_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1827,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportResponse) GetPart() isExportResponse_Part {
@@ -1855,7 +1900,7 @@ type ExportHead struct {
 
 func (x *ExportHead) Reset() {
 	*x = ExportHead{}
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1912,7 @@ func (x *ExportHead) String() string {
 func (*ExportHead) ProtoMessage() {}
 
 func (x *ExportHead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[25]
+	mi := &file_api_v1_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1925,7 @@ func (x *ExportHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHead.ProtoReflect.Descriptor instead.
 func (*ExportHead) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportHead) GetAddress() string {
@@ -1937,7 +1982,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +1994,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[26]
+	mi := &file_api_v1_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2007,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Unfinished) GetTimers() uint32 {
@@ -1999,7 +2044,7 @@ type ExportEnd struct {
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[27]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2056,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[27]
+	mi := &file_api_v1_services_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2069,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -2069,7 +2114,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[28]
+	mi := &file_api_v1_services_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2126,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[28]
+	mi := &file_api_v1_services_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2139,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -2133,7 +2178,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[29]
+	mi := &file_api_v1_services_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2190,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[29]
+	mi := &file_api_v1_services_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,20 +2203,22 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{30}
 }
 
 type MigrationHistory_Module struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	InForce       []uint32               `protobuf:"varint,2,rep,packed,name=in_force,json=inForce,proto3" json:"in_force,omitempty"` // places in migrations, in the order in which an instance runs them
+	Outdated      bool                   `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`                     // the module may have had other migrations since this was recorded
+	LeftLast      bool                   `protobuf:"varint,4,opt,name=left_last,json=leftLast,proto3" json:"left_last,omitempty"`     // with that: a list of format 27 has it as the module that its last migration has left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MigrationHistory_Module) Reset() {
 	*x = MigrationHistory_Module{}
-	mi := &file_api_v1_services_proto_msgTypes[30]
+	mi := &file_api_v1_services_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2230,7 @@ func (x *MigrationHistory_Module) String() string {
 func (*MigrationHistory_Module) ProtoMessage() {}
 
 func (x *MigrationHistory_Module) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[30]
+	mi := &file_api_v1_services_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2243,7 @@ func (x *MigrationHistory_Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationHistory_Module.ProtoReflect.Descriptor instead.
 func (*MigrationHistory_Module) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *MigrationHistory_Module) GetHash() []byte {
@@ -2211,6 +2258,20 @@ func (x *MigrationHistory_Module) GetInForce() []uint32 {
 		return x.InForce
 	}
 	return nil
+}
+
+func (x *MigrationHistory_Module) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
+func (x *MigrationHistory_Module) GetLeftLast() bool {
+	if x != nil {
+		return x.LeftLast
+	}
+	return false
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
@@ -2306,7 +2367,7 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
-	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xd3\x02\n" +
+	"\bservices\x18\x03 \x03(\v2\x14.meridian.v1.ServiceR\bservices\"\xf0\x02\n" +
 	"\x0eUpgradeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x1d\n" +
@@ -2315,21 +2376,25 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\arevival\x18\xa6\x03 \x01(\bR\arevival\x12\x1b\n" +
 	"\brevivals\x18\xa7\x03 \x01(\rR\brevivals\x124\n" +
 	"\x06missed\x18\xa8\x03 \x03(\v2\x1b.meridian.v1.ClassMigrationR\x06missed\x128\n" +
-	"\ahistory\x18\xa9\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\x12\x1c\n" +
-	"\tskip_lost\x18\xaa\x03 \x01(\bR\bskipLost\"[\n" +
+	"\ahistory\x18\xa9\x03 \x01(\v2\x1d.meridian.v1.MigrationHistoryR\ahistory\x129\n" +
+	"\bin_force\x18\xab\x03 \x01(\v2\x1d.meridian.v1.StatedMigrationsR\ainForce\"(\n" +
+	"\x10StatedMigrations\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"[\n" +
 	"\x0eClassMigration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1d\n" +
 	"\n" +
-	"taken_back\x18\x04 \x01(\bR\ttakenBackJ\x04\b\x03\x10\x04\"\xc8\x01\n" +
+	"taken_back\x18\x04 \x01(\bR\ttakenBackJ\x04\b\x03\x10\x04\"\x81\x02\n" +
 	"\x10MigrationHistory\x12;\n" +
 	"\n" +
 	"migrations\x18\x01 \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
 	"migrations\x12>\n" +
-	"\amodules\x18\x02 \x03(\v2$.meridian.v1.MigrationHistory.ModuleR\amodules\x1a7\n" +
+	"\amodules\x18\x02 \x03(\v2$.meridian.v1.MigrationHistory.ModuleR\amodules\x1ap\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x19\n" +
-	"\bin_force\x18\x02 \x03(\rR\ainForce\"\xaf\x01\n" +
+	"\bin_force\x18\x02 \x03(\rR\ainForce\x12\x1a\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\x12\x1b\n" +
+	"\tleft_last\x18\x04 \x01(\bR\bleftLast\"\xaf\x01\n" +
 	"\x0fUpgradeResponse\x12.\n" +
 	"\aservice\x18\x01 \x01(\v2\x14.meridian.v1.ServiceR\aservice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
@@ -2408,7 +2473,7 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),                 // 0: meridian.v1.Service
 	(*Class)(nil),                   // 1: meridian.v1.Class
@@ -2425,26 +2490,27 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*NewService)(nil),              // 12: meridian.v1.NewService
 	(*DeployResponse)(nil),          // 13: meridian.v1.DeployResponse
 	(*UpgradeRequest)(nil),          // 14: meridian.v1.UpgradeRequest
-	(*ClassMigration)(nil),          // 15: meridian.v1.ClassMigration
-	(*MigrationHistory)(nil),        // 16: meridian.v1.MigrationHistory
-	(*UpgradeResponse)(nil),         // 17: meridian.v1.UpgradeResponse
-	(*DeleteRequest)(nil),           // 18: meridian.v1.DeleteRequest
-	(*Exported)(nil),                // 19: meridian.v1.Exported
-	(*DeleteResponse)(nil),          // 20: meridian.v1.DeleteResponse
-	(*ListServicesRequest)(nil),     // 21: meridian.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),    // 22: meridian.v1.ListServicesResponse
-	(*ExportRequest)(nil),           // 23: meridian.v1.ExportRequest
-	(*ExportResponse)(nil),          // 24: meridian.v1.ExportResponse
-	(*ExportHead)(nil),              // 25: meridian.v1.ExportHead
-	(*Unfinished)(nil),              // 26: meridian.v1.Unfinished
-	(*ExportEnd)(nil),               // 27: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),           // 28: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),          // 29: meridian.v1.ImportResponse
-	(*MigrationHistory_Module)(nil), // 30: meridian.v1.MigrationHistory.Module
-	(*Audience)(nil),                // 31: meridian.v1.Audience
+	(*StatedMigrations)(nil),        // 15: meridian.v1.StatedMigrations
+	(*ClassMigration)(nil),          // 16: meridian.v1.ClassMigration
+	(*MigrationHistory)(nil),        // 17: meridian.v1.MigrationHistory
+	(*UpgradeResponse)(nil),         // 18: meridian.v1.UpgradeResponse
+	(*DeleteRequest)(nil),           // 19: meridian.v1.DeleteRequest
+	(*Exported)(nil),                // 20: meridian.v1.Exported
+	(*DeleteResponse)(nil),          // 21: meridian.v1.DeleteResponse
+	(*ListServicesRequest)(nil),     // 22: meridian.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),    // 23: meridian.v1.ListServicesResponse
+	(*ExportRequest)(nil),           // 24: meridian.v1.ExportRequest
+	(*ExportResponse)(nil),          // 25: meridian.v1.ExportResponse
+	(*ExportHead)(nil),              // 26: meridian.v1.ExportHead
+	(*Unfinished)(nil),              // 27: meridian.v1.Unfinished
+	(*ExportEnd)(nil),               // 28: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),           // 29: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),          // 30: meridian.v1.ImportResponse
+	(*MigrationHistory_Module)(nil), // 31: meridian.v1.MigrationHistory.Module
+	(*Audience)(nil),                // 32: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	31, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	32, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
 	1,  // 1: meridian.v1.Service.class:type_name -> meridian.v1.Class
 	4,  // 2: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
 	0,  // 3: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
@@ -2454,23 +2520,24 @@ var file_api_v1_services_proto_depIdxs = []int32{
 	12, // 7: meridian.v1.NewClass.partition:type_name -> meridian.v1.NewService
 	0,  // 8: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
 	2,  // 9: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
-	15, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
-	16, // 11: meridian.v1.UpgradeRequest.history:type_name -> meridian.v1.MigrationHistory
-	15, // 12: meridian.v1.MigrationHistory.migrations:type_name -> meridian.v1.ClassMigration
-	30, // 13: meridian.v1.MigrationHistory.modules:type_name -> meridian.v1.MigrationHistory.Module
-	0,  // 14: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	19, // 15: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
-	0,  // 16: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	25, // 17: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	27, // 18: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	2,  // 19: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	1,  // 20: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
-	26, // 21: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 10: meridian.v1.UpgradeRequest.missed:type_name -> meridian.v1.ClassMigration
+	17, // 11: meridian.v1.UpgradeRequest.history:type_name -> meridian.v1.MigrationHistory
+	15, // 12: meridian.v1.UpgradeRequest.in_force:type_name -> meridian.v1.StatedMigrations
+	16, // 13: meridian.v1.MigrationHistory.migrations:type_name -> meridian.v1.ClassMigration
+	31, // 14: meridian.v1.MigrationHistory.modules:type_name -> meridian.v1.MigrationHistory.Module
+	0,  // 15: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
+	20, // 16: meridian.v1.DeleteRequest.exported:type_name -> meridian.v1.Exported
+	0,  // 17: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	26, // 18: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	28, // 19: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	2,  // 20: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	1,  // 21: meridian.v1.ExportHead.class:type_name -> meridian.v1.Class
+	27, // 22: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -2482,20 +2549,20 @@ func file_api_v1_services_proto_init() {
 	file_api_v1_services_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_v1_services_proto_msgTypes[24].OneofWrappers = []any{
+	file_api_v1_services_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[25].OneofWrappers = []any{
 		(*ExportResponse_Head)(nil),
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

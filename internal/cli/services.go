@@ -82,7 +82,7 @@ what moves: see docs/classes.md.`,
 func upgradeCommand() *cobra.Command {
 	var addresses []string
 	var class, migration, again, lacking string
-	var skipLost bool
+	var inForce []string
 	cmd := &cobra.Command{
 		Use:   "upgrade MODULE {--address A | --class NAME}",
 		Short: "Give a service or a class new code, and keep its state",
@@ -109,8 +109,14 @@ Each of its instances runs the migration before its next message.`,
 			if lacking != "" && (class == "" || lacking != lackingRun && lacking != lackingSpare) {
 				return misuse(r.cmd, fmt.Errorf("--lacking needs --class, and is %s or %s", lackingRun, lackingSpare))
 			}
-			if skipLost && class == "" {
-				return misuse(r.cmd, errors.New("--skip-lost needs --class"))
+			var stated *apiv1.StatedMigrations
+			if r.cmd.Flags().Changed("in-force") {
+				if stated = (&apiv1.StatedMigrations{Names: inForce}); class == "" {
+					return misuse(r.cmd, errors.New("--in-force needs --class"))
+				}
+				if err := r.checkBuild(ctx); err != nil { // an earlier build would ignore it
+					return err
+				}
 			}
 			module, err := findModule(ctx, args[0])
 			if err != nil {
@@ -122,7 +128,7 @@ Each of its instances runs the migration before its next message.`,
 				}
 			}
 			if r.cmd.Flags().Changed("class") {
-				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again, SkipLost: skipLost}, lacking)
+				return upgradeClass(ctx, r, class, &apiv1.UpgradeRequest{Module: module, Migration: migration, Again: again, InForce: stated}, lacking)
 			}
 			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module, Migration: migration, Again: again})
@@ -146,7 +152,7 @@ Each of its instances runs the migration before its next message.`,
 	cmd.Flags().StringVar(&migration, "migrate", "", "the migration of the new code to run first")
 	cmd.Flags().StringVar(&again, "again", "", "run the migration once more, and only once for this `label`")
 	cmd.Flags().StringVar(&lacking, "lacking", "", "only if asked: `run` or spare the migrations that some of a class's partitions lack")
-	cmd.Flags().BoolVar(&skipLost, "skip-lost", false, "only if asked: give up a class's migrations that a revival has lost")
+	cmd.Flags().StringSliceVar(&inForce, "in-force", nil, "only if asked: the `names` of a class's migrations that are in force with this code, in order")
 	cmd.Flags().StringVar(&class, "class", "", "upgrade the class with this `name`")
 	cmd.MarkFlagsOneRequired("address", "class")
 	cmd.MarkFlagsMutuallyExclusive("address", "class")

@@ -52,9 +52,9 @@ func upgradeClass(ctx context.Context, r *remote, class string, wanted *apiv1.Up
 	var previous []byte
 	repeated := wanted.Migration != ""
 	err = r.eachPartition(partitions, "upgraded", func(s *apiv1.Service) error {
-		request := &apiv1.UpgradeRequest{Address: s.Address, Module: &apiv1.Module{Hash: stored.Module}, Migration: wanted.Migration, Again: wanted.Again}
+		request := &apiv1.UpgradeRequest{Address: s.Address, Module: &apiv1.Module{Hash: stored.Module}, Migration: wanted.Migration, Again: wanted.Again, InForce: wanted.InForce}
 		if s == partitions[0] {
-			request.History, request.SkipLost = history, wanted.SkipLost
+			request.History = history
 		}
 		upgraded, err := ask(ctx, r, r.api.Upgrade, request)
 		if err != nil {
@@ -109,11 +109,17 @@ func (r *remote) gatherHistory(ctx context.Context, partitions []*apiv1.Service,
 		return nil, err
 	}
 	history := migrations.New()
+	var intact, revived []migrations.History
 	for i, page := range pages {
 		if page.History == nil {
 			return nil, advise(fmt.Errorf("nothing was changed, since %s can't say which migrations it has had", partitions[i].Address), "Finish its import or its revival, or the grid's rollout.")
 		}
-		history.Merge(migrations.History{MigrationHistory: page.History})
+		told := migrations.History{MigrationHistory: page.History}
+		if history.Merge(told); partitions[i].Revivals == 0 {
+			intact = append(intact, told)
+		} else {
+			revived = append(revived, told)
+		}
 	}
 	for i, page := range pages {
 		plan, _ := history.Of(page.Module)
@@ -130,5 +136,5 @@ func (r *remote) gatherHistory(ctx context.Context, partitions []*apiv1.Service,
 				"If such partitions have the old form, as from a backup, add --lacking %s. If they have the new, as when a revival began them empty, add --lacking %s.", lackingRun, lackingSpare)
 		}
 	}
-	return history.MigrationHistory, nil
+	return migrations.Join(intact, revived).MigrationHistory, nil
 }

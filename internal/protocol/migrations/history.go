@@ -220,11 +220,48 @@ func (h History) Extend(module []byte, more Plan) Plan {
 }
 
 // Merge adds all that another history has. A module's plan only grows, so it has whatever any partition has seen in force with it.
+// An outdated record counts only if there is no other.
 func (h History) Merge(other History) {
 	h.list(other.Migrations)
 	for _, m := range other.Modules {
-		h.Extend(m.Hash, other.At(m.InForce))
+		i := slices.IndexFunc(h.Modules, func(had *apiv1.MigrationHistory_Module) bool { return bytes.Equal(had.Hash, m.Hash) })
+		switch {
+		case m.Outdated && i < 0:
+			h.RecordOutdated(m.Hash, other.At(m.InForce), m.LeftLast)
+		case m.Outdated:
+		case i >= 0 && h.Modules[i].Outdated:
+			h.Record(m.Hash, other.At(m.InForce))
+		default:
+			h.Extend(m.Hash, other.At(m.InForce))
+		}
 	}
+}
+
+// RecordOutdated is Record for a plan that need not be the module's last.
+func (h History) RecordOutdated(module []byte, p Plan, leftLast bool) {
+	h.Record(module, p)
+	m := h.Modules[len(h.Modules)-1]
+	m.Outdated, m.LeftLast = true, leftLast
+}
+
+// Join merges the histories of partitions that were never revived, and of those that were. Beside the former, the latter are outdated.
+func Join(intact, revived []History) History {
+	h := New()
+	if len(intact) == 0 {
+		intact, revived = revived, nil
+	}
+	for _, other := range intact {
+		h.Merge(other)
+	}
+	for _, other := range revived {
+		h.list(other.Migrations)
+		for _, m := range other.Modules {
+			if !h.Knows(m.Hash) {
+				h.RecordOutdated(m.Hash, other.At(m.InForce), false)
+			}
+		}
+	}
+	return h
 }
 
 // HasForgotten reports whether format 27 has erased the name of a migration, which some instances may have run.

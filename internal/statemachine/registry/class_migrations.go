@@ -2,8 +2,9 @@ package registry
 
 import (
 	"bytes"
-	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/control"
@@ -52,7 +53,7 @@ func (r *Registry) beginHistory(s *record.Service, h migrations.History) {
 func (r *Registry) dropHistory(s *record.Service) {
 	if r.knowsHistory(s) && !slices.ContainsFunc(r.partitionsBeside(s), func(p *record.Service) bool { return !p.Deleted }) {
 		r.records.Delete(historyOfClassKey(s))
-		r.records.Delete(lostUpgradesKey(s))
+		r.records.Delete(doubtsKey(s))
 	}
 }
 
@@ -71,24 +72,23 @@ func (r *Registry) adoptHistory(s *record.Service, told *apiv1.MigrationHistory)
 			return conflict("nothing was changed, since %q is being upgraded, or has been since its migrations were read: try again", p.Address)
 		}
 	}
-	h := migrations.New()
-	h.Merge(seen)
+	h, doubts := r.sift(seen, partitions)
 	if err := r.vetRosters(s, h.Migrations, nil); err != nil {
 		return err
 	}
-	lost := r.recallUpgrades(h, partitions)
-	takeIn(h, lost)
-	r.keepLostUpgrades(s, lost)
+	r.keepDoubts(s, doubts)
 	r.beginHistory(s, h)
 	return nil
 }
 
 // planUpgrade returns what is to be in force in a partition after an upgrade.
-func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migrations.Plan, error) {
+func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (plan migrations.Plan, err error) {
 	h, run := r.historyOfClass(s), migrationRun(u)
-	meant, _ := h.Of(meantModule(s))
-	addsRun := !h.Next(meant, u.Module.Hash, "", 0).Has(run)
-	repaid, err := r.repay(h, r.lostUpgrades(s), s, u)
+	if u.InForce == nil {
+		plan, err = r.recordedPlan(h, s, u)
+	} else if plan, err = h.Stated(u.InForce.Names); err != nil {
+		err = invalid("nothing was changed, since %v. %s", err, choices(h))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,20 +96,23 @@ func (r *Registry) planUpgrade(s *record.Service, u *apiv1.UpgradeRequest) (migr
 		return nil, conflict("nothing was changed, since some instances may have run the migration %q already: an earlier release has forgotten the name of one "+
 			"that was taken back. If this is another, add --again with any label. If it is that one, first make it pass over the data that has the new form", u.Migration)
 	}
-	if err := r.vetUnrecorded(h, s, u); err != nil {
+	plan = h.With(plan, u.Migration, run)
+	return plan, r.vetGrowth(h, s, plan)
+}
+
+// recordedPlan is for an upgrade that states none.
+func (r *Registry) recordedPlan(h migrations.History, s *record.Service, u *apiv1.UpgradeRequest) (plan migrations.Plan, err error) {
+	if err := r.vetRecorded(h, s, u); err != nil {
 		return nil, err
 	}
-	present, _ := h.Of(s.Module)
-	plan := h.Next(present, u.Module.Hash, u.Migration, run)
-	if !h.Knows(u.Module.Hash) && !repaid { // what is repaid follows the backup's code
-		if plan, err = r.inherit(h, s, u); err != nil {
-			return nil, err
-		}
+	run := migrationRun(u)
+	if plan = h.Next(nil, u.Module.Hash, u.Migration, run); !h.Knows(u.Module.Hash) {
+		plan, err = r.inherit(h, s, u)
 	}
-	if u.Again != "" && addsRun {
+	if meant, _ := h.Of(meantModule(s)); err == nil && u.Again != "" && !h.Next(meant, u.Module.Hash, "", 0).Has(run) {
 		err = vetRerun(h, u, meant, plan)
 	}
-	return plan, cmp.Or(err, r.vetGrowth(h, s, plan))
+	return plan, err
 }
 
 // inherit returns a new module's plan, which follows the present one. A revival doesn't change which that is, but an upgrade that was cut short leaves two.
@@ -124,12 +127,12 @@ func (r *Registry) inherit(h migrations.History, s *record.Service, u *apiv1.Upg
 		}
 		seen[string(module)] = true
 		present, known := h.Of(module)
-		if !known { // the revival has lost it, and no migration with it
-			present, known = h.Of(p.Module)
+		if !known {
+			return nil, askPlan(h, fmt.Sprintf("module %x, which %q has had", module, p.Address))
 		}
-		if next := h.With(present, u.Migration, run); known && first == nil {
+		if next := h.With(present, u.Migration, run); first == nil {
 			first, plan = module, next
-		} else if known && !next.Equal(plan) {
+		} else if !next.Equal(plan) {
 			others, _ := h.Of(first)
 			return nil, conflict("nothing was changed, since new code could follow either of two modules that the class's partitions have: %x with %v, or %x with %v. "+
 				"First upgrade the class to the one that you mean", first, others, module, present)
@@ -149,10 +152,13 @@ func vetRerun(h migrations.History, u *apiv1.UpgradeRequest, present, plan migra
 	if first < 0 || all[first].Run == migrationRun(u) {
 		return nil
 	}
-	lacking := slices.DeleteFunc(present.Plus(all[first:]...), func(m *apiv1.ClassMigration) bool { return m.Run == 0 || hasItsName(m) || plan.Has(m.Run) })
+	whole := slices.DeleteFunc(present.Plus(plan...).Plus(all[first:]...), func(m *apiv1.ClassMigration) bool { return m.Run == 0 || m.Run == migrationRun(u) })
+	lacking := slices.DeleteFunc(slices.Clone(whole), func(m *apiv1.ClassMigration) bool { return hasItsName(m) || plan.Has(m.Run) })
 	if len(lacking) > 0 {
+		inOrder := slices.DeleteFunc(slices.Clone(all), func(m *apiv1.ClassMigration) bool { return !whole.Has(m.Run) })
 		return conflict("nothing was changed, since this module would have %v out of force, and an instance that has not run that would run %q twice in a row. "+
-			"If you have gone back, first return to the module that had all of these in force. Then upgrade to a new build that has them all", lacking, u.Migration)
+			"To have each instance run all that it has missed first, give code that has them all, and add --in-force %s. Leave out only what no instance needs",
+			lacking, u.Migration, strings.Join(h.Names(inOrder), ","))
 	}
 	return nil
 }
@@ -213,11 +219,13 @@ func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan mig
 		}
 		return nil
 	}
-	h, lost := r.historyOfClass(s), r.lostUpgrades(s)
-	if repaid, _ := r.repay(h, lost, s, u); repaid { // planUpgrade has passed it, and debts only shrink
-		r.keepLostUpgrades(s, lost)
+	h := r.historyOfClass(s)
+	if u.InForce != nil {
+		plan = h.At(h.Record(u.Module.Hash, plan))
+		r.settle(s, u)
+	} else {
+		plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
 	}
-	plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
 	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
 	return &control.InForce{Migrations: plan}
 }

@@ -221,10 +221,17 @@ func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.
 		return nil, nil, err
 	}
 	var plan migrations.Plan
-	if r.knowsHistory(s) && !forRevival(s, u) {
-		if plan, err = r.planUpgrade(s, u); err != nil {
-			return nil, nil, err
-		}
+	switch {
+	case s.Class == nil && u.InForce != nil:
+		err = invalid("only a partition of a class has migrations in force")
+	case s.Class == nil || forRevival(s, u):
+	case r.knowsHistory(s):
+		plan, err = r.planUpgrade(s, u)
+	default:
+		err = r.vetWithoutHistory(s, u)
+	}
+	if err != nil {
+		return nil, nil, err
 	}
 	switch {
 	case hasMigrated(s, u) && !bytes.Equal(s.Module, u.Module.Hash):

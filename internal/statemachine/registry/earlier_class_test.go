@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -8,12 +9,25 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/protocol/grid"
+	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/host/instances"
 	"meridian/internal/statemachine/registry/record"
+	"meridian/internal/statemachine/registry/request"
 )
 
-// A step such as "2A" is an upgrade to the module 2 with the migration A. With "!" after that, it gives lost migrations up.
-// A class is deployed with the module 0.
+// A step such as "2A/x=B,C" is an upgrade to the module 2 with --migrate A --again x --in-force B,C. A class is deployed with the module 0.
+
+// A run27 is a migration's letter, and any label.
+type run27 string
+
+func (r run27) number() uint64 {
+	name, label, _ := strings.Cut(string(r), "/")
+	return grid.MigrationRun(name, label)
+}
+
+func (r run27) repeats(earlier run27) bool {
+	return earlier != "" && (r == earlier || r == earlier[:1])
+}
 
 // A partition27 is a partition as 409739d9 kept it.
 type partition27 struct {
@@ -22,10 +36,13 @@ type partition27 struct {
 }
 
 // A listed27 has no name if it was erased.
-type listed27 struct{ name, left, backFrom string }
+type listed27 struct {
+	run            run27
+	left, backFrom string
+}
 
 func (p partition27) after(step string) partition27 {
-	to, name, list, left := step[:1], step[1:], slices.Clone(p.list), ""
+	to, run, list, left := step[:1], run27(step[1:]), slices.Clone(p.list), ""
 	if to != p.module {
 		left = p.module
 	}
@@ -38,24 +55,24 @@ func (p partition27) after(step string) partition27 {
 	} else if left != "" && last.left == to && last.backFrom == "" {
 		last.backFrom = left
 	}
-	if i := slices.IndexFunc(list, func(m listed27) bool { return m.name == name }); name != "" && i >= 0 {
+	if i := slices.IndexFunc(list, func(m listed27) bool { return run.repeats(m.run) }); run != "" && i >= 0 {
 		list[i].backFrom = ""
-	} else if name != "" {
+	} else if run != "" {
 		if last.backFrom != "" {
 			*last = listed27{}
 		}
-		list = append(list, listed27{name: name, left: left})
+		list = append(list, listed27{run: run, left: left})
 	}
 	return partition27{to, list}
 }
 
-func (p partition27) inForce() (names string) {
+func (p partition27) inForce() (plan []run27) {
 	for _, m := range p.list {
-		if m.backFrom == "" {
-			names += m.name
+		if m.run != "" && m.backFrom == "" {
+			plan = append(plan, m.run)
 		}
 	}
-	return names
+	return plan
 }
 
 // read returns what the present build makes of it.
@@ -68,8 +85,8 @@ func (p partition27) read() (*instances.Records, error) {
 				copy(r[32*i:], editionHash(module))
 			}
 		}
-		binary.BigEndian.PutUint64(r[64:], grid.MigrationRun(m.name, ""))
-		r[72] = byte(copy(r[73:], m.name))
+		binary.BigEndian.PutUint64(r[64:], m.run.number())
+		r[72] = byte(copy(r[73:], m.run[:min(1, len(m.run))]))
 		b = append(b, r...)
 	}
 	return b.Read(editionHash(p.module))
@@ -79,36 +96,97 @@ func (p partition27) read() (*instances.Records, error) {
 type earlierClass struct {
 	h    *harness
 	r    *Registry
-	data partition27
+	data [2]partition27
 }
 
 func newEarlierClass(t *testing.T, steps ...string) *earlierClass {
-	c := &earlierClass{h: newHarness(t, false), data: partition27{module: "0"}}
+	c := &earlierClass{h: newHarness(t, false), data: [2]partition27{{module: "0"}, {module: "0"}}}
 	c.r = c.h.exposeLeader()
 	c.h.found(1, 1)
 	deploy := deployClass("cart", 2)
 	deploy.GetDeploy().Module = &apiv1.Module{Code: []byte("0")}
 	must(0, c.h.do(deploy, nil))(t)
-	c.each(func(s *record.Service) { s.HistoryKnown = false })
+	c.r.partitions("cart")[0].HistoryKnown = false
 	for _, step := range steps {
-		must(c.give(step, func(*apiv1.UpgradeRequest) {}))(t)
-		c.data = c.data.after(step)
+		c.upgrade27(step)
 	}
 	return c
 }
 
-func (c *earlierClass) each(change func(*record.Service)) {
+func (c *earlierClass) request(number int, step string) *apiv1.UpgradeRequest {
+	run, stated, states := strings.Cut(step[1:], "=")
+	u := &apiv1.UpgradeRequest{Address: grid.PartitionAddress("cart", number), Module: &apiv1.Module{Code: []byte(step[:1])}}
+	if u.Migration, u.Again, _ = strings.Cut(run, "/"); states {
+		u.InForce = &apiv1.StatedMigrations{Names: strings.FieldsFunc(stated, func(r rune) bool { return r == ',' })}
+	}
+	return u
+}
+
+// writeRow27 goes past today's checks, as an upgrade for a revival does.
+func (c *earlierClass) writeRow27(number int, step string) {
+	s, u := c.r.partitions("cart")[number], c.request(number, step)
+	run, revivals := migrationRun(u), s.Revivals
+	u.Migration, u.Again, u.Revival, s.Revivals = "", "", true, 1
+	must(0, c.h.do(&request.Command{Operator: true, Kind: &request.Command_Upgrade{Upgrade: u}}, nil))(c.h.t)
+	if s.Revivals, s.ModuleBeforeRevival = revivals, nil; run != 0 && !grid.RepeatsMigration(s.Migrated, run) {
+		s.Migrated = append(s.Migrated, run)
+	}
+	c.r.records.Put(historyKey(s.Id, s.Version), s)
+}
+
+func (c *earlierClass) upgradePartition27(number int, step string) {
+	c.writeRow27(number, step)
+	c.data[number] = c.data[number].after(step)
+}
+
+// upgrade27 first gives a revived partition the migrations that it has missed.
+func (c *earlierClass) upgrade27(step string) {
+	for number, s := range c.r.partitions("cart") {
+		if s.Revivals > 0 && c.r.partitions("cart")[1-number].Revivals == 0 {
+			c.data[number] = c.data[1-number]
+		}
+	}
+	c.upgradePartition27(0, step)
+	c.upgradePartition27(1, step)
+}
+
+// reimport leaves only the present rows.
+func (c *earlierClass) reimport() {
 	for _, s := range c.r.partitions("cart") {
-		change(s)
+		for version := range s.Version {
+			c.r.records.Delete(historyKey(s.Id, version))
+		}
+		s.UnnamedImport, s.Upgraded, s.Migrated, s.Edits, s.EditsFrom = true, 0, nil, nil, 0
+		c.r.records.Put(historyKey(s.Id, s.Version), s)
 	}
 }
 
-// give returns the migrations in force, or the first partition's refusal.
-func (c *earlierClass) give(step string, change func(*apiv1.UpgradeRequest)) (plan string, err error) {
+// revive takes partitions back to a backup.
+func (c *earlierClass) revive(backup partition27, by27 bool, numbers ...int) {
+	for _, number := range numbers {
+		c.r.partitions("cart")[number].Revivals++
+		if u := c.request(number, backup.module); backup.module != c.data[number].module && by27 {
+			c.writeRow27(number, backup.module)
+		} else if u.Revival = true; backup.module != c.data[number].module {
+			must(c.h.tryUpgrade(u))(c.h.t)
+		}
+		c.data[number] = backup
+	}
+}
+
+// upgrade does as the command does. It returns the migrations in force, or the first partition's refusal.
+func (c *earlierClass) upgrade(step string) (plan string, err error) {
+	var intact, revived []migrations.History
+	for number, s := range c.r.partitions("cart") {
+		if told := must(c.data[number].read())(c.h.t).History; s.Revivals == 0 {
+			intact = append(intact, told)
+		} else {
+			revived = append(revived, told)
+		}
+	}
 	for number := range 2 {
-		name, skip := strings.CutSuffix(step[1:], "!")
-		u := &apiv1.UpgradeRequest{Address: grid.PartitionAddress("cart", number), Module: &apiv1.Module{Code: []byte(step[:1])}, Migration: name, SkipLost: skip}
-		change(u)
+		u := c.request(number, step)
+		u.History = migrations.Join(intact, revived).MigrationHistory
 		got, err := c.h.tryUpgrade(u)
 		if err != nil && number == 0 {
 			return "", err
@@ -120,17 +198,28 @@ func (c *earlierClass) give(step string, change func(*apiv1.UpgradeRequest)) (pl
 	return plan, nil
 }
 
-// revive takes all partitions back to a backup.
-func (c *earlierClass) revive(backup partition27) {
-	c.each(func(s *record.Service) { s.Revivals++ })
-	if backup.module != c.data.module {
-		must(c.give(backup.module, func(u *apiv1.UpgradeRequest) { u.Revival = true }))(c.h.t)
+// runsOf returns a module's plan in the registry.
+func (c *earlierClass) runsOf(module string) (runs []run27) {
+	plan, _ := c.r.historyOfClass(c.r.partitions("cart")[0]).Of(editionHash(module))
+	for _, m := range plan {
+		for _, label := range []string{"", "/x", "/y", "/z"} {
+			if run := run27(m.Name + label); run.number() == m.Run {
+				runs = append(runs, run)
+			}
+		}
 	}
-	c.data = backup
+	return runs
 }
 
-// upgrade does as the command does.
-func (c *earlierClass) upgrade(step string) (plan string, err error) {
-	records := must(c.data.read())(c.h.t)
-	return c.give(step, func(u *apiv1.UpgradeRequest) { u.History = records.MigrationHistory })
+// namedModules returns the hashes that any list or row has.
+func (c *earlierClass) namedModules() (hashes [][]byte) {
+	for number, s := range c.r.partitions("cart") {
+		for _, m := range c.data[number].list {
+			hashes = append(hashes, editionHash(m.left), editionHash(m.backFrom))
+		}
+		for then := range record.Each[record.Service](c.r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, s.Version)) {
+			hashes = append(hashes, bytes.Clone(then.Module))
+		}
+	}
+	return hashes
 }

@@ -54,7 +54,7 @@ func (r *Registry) latestRuns(runs []uint64) []uint64 {
 // bornWith returns the migrations that a new import counts as having run, and a revived service if its backup lacks it. It is nil for none.
 func (r *Registry) bornWith(s *record.Service) *control.InForce {
 	runs := s.Migrated
-	if r.knowsHistory(s) {
+	if r.knowsHistory(s) && r.historyOfClass(s).Knows(s.Module) {
 		return r.planOfRevival(s, s.Module)
 	} else if s.Export != "" || s.UnnamedImport {
 		runs = s.ImportedRuns

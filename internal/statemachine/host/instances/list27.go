@@ -66,7 +66,7 @@ func (l list27) recordModules(h migrations.History) {
 		}
 		isRecent, left, backFrom := l.len()-i <= keptModules, l.module(i, leftAt), l.module(i, backFromAt)
 		if isRecent && left != nil {
-			h.Record(left, before)
+			h.RecordOutdated(left, before, i == l.len()-1)
 		}
 		if backFrom == nil {
 			before = append(before, m)

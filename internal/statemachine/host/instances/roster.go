@@ -169,6 +169,9 @@ func (r *Records) Roster(module []byte, plan migrations.Plan) Roster {
 	for _, place := range r.Record(module, plan) {
 		inForce = binary.BigEndian.AppendUint16(inForce, uint16(place))
 	}
+	for _, m := range r.Modules {
+		m.LeftLast = false // the rule of format 27 ends here
+	}
 	if r.Modules = r.Modules[max(0, len(r.Modules)-keptModules):]; len(r.Migrations) == 0 && len(r.Modules) == 1 {
 		return nil
 	}

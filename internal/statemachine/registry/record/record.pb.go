@@ -2194,28 +2194,29 @@ func (x *Spending) GetBytes() int64 {
 	return 0
 }
 
-// LostUpgrades are those of a class that its history has yet to take in, oldest first: see registry/lost_upgrades.go.
-type LostUpgrades struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Upgrades      []*LostUpgrades_Upgrade `protobuf:"bytes,1,rep,name=upgrades,proto3" json:"upgrades,omitempty"`
+// Doubts are what a class's records have left open: see registry/unrecorded_plans.go.
+type Doubts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Modules       [][]byte               `protobuf:"bytes,1,rep,name=modules,proto3" json:"modules,omitempty"` // it has run these, with unknown plans
+	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`      // a revival may have lost upgrades, so each must state its plan
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LostUpgrades) Reset() {
-	*x = LostUpgrades{}
+func (x *Doubts) Reset() {
+	*x = Doubts{}
 	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LostUpgrades) String() string {
+func (x *Doubts) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LostUpgrades) ProtoMessage() {}
+func (*Doubts) ProtoMessage() {}
 
-func (x *LostUpgrades) ProtoReflect() protoreflect.Message {
+func (x *Doubts) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2227,84 +2228,23 @@ func (x *LostUpgrades) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LostUpgrades.ProtoReflect.Descriptor instead.
-func (*LostUpgrades) Descriptor() ([]byte, []int) {
+// Deprecated: Use Doubts.ProtoReflect.Descriptor instead.
+func (*Doubts) Descriptor() ([]byte, []int) {
 	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *LostUpgrades) GetUpgrades() []*LostUpgrades_Upgrade {
+func (x *Doubts) GetModules() [][]byte {
 	if x != nil {
-		return x.Upgrades
+		return x.Modules
 	}
 	return nil
 }
 
-type LostUpgrades_Upgrade struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Module        []byte                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
-	Owed          uint64                 `protobuf:"fixed64,2,opt,name=owed,proto3" json:"owed,omitempty"`    // the run that it put in force, if the operator must repeat that or give it up
-	Proved        bool                   `protobuf:"varint,3,opt,name=proved,proto3" json:"proved,omitempty"` // the rows prove that it left the module with this plan:
-	Plan          []uint64               `protobuf:"fixed64,4,rep,packed,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LostUpgrades_Upgrade) Reset() {
-	*x = LostUpgrades_Upgrade{}
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostUpgrades_Upgrade) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostUpgrades_Upgrade) ProtoMessage() {}
-
-func (x *LostUpgrades_Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_statemachine_registry_record_record_proto_msgTypes[19]
+func (x *Doubts) GetLost() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostUpgrades_Upgrade.ProtoReflect.Descriptor instead.
-func (*LostUpgrades_Upgrade) Descriptor() ([]byte, []int) {
-	return file_internal_statemachine_registry_record_record_proto_rawDescGZIP(), []int{17, 0}
-}
-
-func (x *LostUpgrades_Upgrade) GetModule() []byte {
-	if x != nil {
-		return x.Module
-	}
-	return nil
-}
-
-func (x *LostUpgrades_Upgrade) GetOwed() uint64 {
-	if x != nil {
-		return x.Owed
-	}
-	return 0
-}
-
-func (x *LostUpgrades_Upgrade) GetProved() bool {
-	if x != nil {
-		return x.Proved
+		return x.Lost
 	}
 	return false
-}
-
-func (x *LostUpgrades_Upgrade) GetPlan() []uint64 {
-	if x != nil {
-		return x.Plan
-	}
-	return nil
 }
 
 var File_internal_statemachine_registry_record_record_proto protoreflect.FileDescriptor
@@ -2556,14 +2496,10 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\bSpending\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xb4\x01\n" +
-	"\fLostUpgrades\x12A\n" +
-	"\bupgrades\x18\x01 \x03(\v2%.meridian.record.LostUpgrades.UpgradeR\bupgrades\x1aa\n" +
-	"\aUpgrade\x12\x16\n" +
-	"\x06module\x18\x01 \x01(\fR\x06module\x12\x12\n" +
-	"\x04owed\x18\x02 \x01(\x06R\x04owed\x12\x16\n" +
-	"\x06proved\x18\x03 \x01(\bR\x06proved\x12\x12\n" +
-	"\x04plan\x18\x04 \x03(\x06R\x04planB0Z.meridian/internal/statemachine/registry/recordb\x06proto3"
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"6\n" +
+	"\x06Doubts\x12\x18\n" +
+	"\amodules\x18\x01 \x03(\fR\amodules\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lostB0Z.meridian/internal/statemachine/registry/recordb\x06proto3"
 
 var (
 	file_internal_statemachine_registry_record_record_proto_rawDescOnce sync.Once
@@ -2577,7 +2513,7 @@ func file_internal_statemachine_registry_record_record_proto_rawDescGZIP() []byt
 	return file_internal_statemachine_registry_record_record_proto_rawDescData
 }
 
-var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_statemachine_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),                // 0: meridian.record.State
 	(*Slowdown)(nil),             // 1: meridian.record.Slowdown
@@ -2596,57 +2532,55 @@ var file_internal_statemachine_registry_record_record_proto_goTypes = []any{
 	(*Memo)(nil),                 // 14: meridian.record.Memo
 	(*Autopilot)(nil),            // 15: meridian.record.Autopilot
 	(*Spending)(nil),             // 16: meridian.record.Spending
-	(*LostUpgrades)(nil),         // 17: meridian.record.LostUpgrades
+	(*Doubts)(nil),               // 17: meridian.record.Doubts
 	nil,                          // 18: meridian.record.Tenant.BytesEntry
-	(*LostUpgrades_Upgrade)(nil), // 19: meridian.record.LostUpgrades.Upgrade
-	(*v1.Replica)(nil),           // 20: meridian.v1.Replica
-	(*request.RolloutState)(nil), // 21: meridian.request.RolloutState
-	(*v1.BackupStatus)(nil),      // 22: meridian.v1.BackupStatus
-	(*v1.Class)(nil),             // 23: meridian.v1.Class
-	(*v1.Audience)(nil),          // 24: meridian.v1.Audience
-	(*v1.Tenant)(nil),            // 25: meridian.v1.Tenant
-	(*v1.Move)(nil),              // 26: meridian.v1.Move
-	(*v1.Explanation)(nil),       // 27: meridian.v1.Explanation
-	(*v1.Refusal)(nil),           // 28: meridian.v1.Refusal
-	(*request.Command)(nil),      // 29: meridian.request.Command
-	(*v1.ClassMigration)(nil),    // 30: meridian.v1.ClassMigration
-	(*request.Response)(nil),     // 31: meridian.request.Response
-	(*v1.Autopilot)(nil),         // 32: meridian.v1.Autopilot
+	(*v1.Replica)(nil),           // 19: meridian.v1.Replica
+	(*request.RolloutState)(nil), // 20: meridian.request.RolloutState
+	(*v1.BackupStatus)(nil),      // 21: meridian.v1.BackupStatus
+	(*v1.Class)(nil),             // 22: meridian.v1.Class
+	(*v1.Audience)(nil),          // 23: meridian.v1.Audience
+	(*v1.Tenant)(nil),            // 24: meridian.v1.Tenant
+	(*v1.Move)(nil),              // 25: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 26: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 27: meridian.v1.Refusal
+	(*request.Command)(nil),      // 28: meridian.request.Command
+	(*v1.ClassMigration)(nil),    // 29: meridian.v1.ClassMigration
+	(*request.Response)(nil),     // 30: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 31: meridian.v1.Autopilot
 }
 var file_internal_statemachine_registry_record_record_proto_depIdxs = []int32{
 	2,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	20, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	19, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
 	15, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	21, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
-	22, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
+	20, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
+	21, // 4: meridian.record.State.backups:type_name -> meridian.v1.BackupStatus
 	1,  // 5: meridian.record.State.slowdowns:type_name -> meridian.record.Slowdown
 	12, // 6: meridian.record.State.request_memos:type_name -> meridian.record.Queue
 	12, // 7: meridian.record.State.key_memos:type_name -> meridian.record.Queue
 	12, // 8: meridian.record.State.audit_records:type_name -> meridian.record.Queue
 	3,  // 9: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	23, // 10: meridian.record.Service.class:type_name -> meridian.v1.Class
-	24, // 11: meridian.record.Service.audience:type_name -> meridian.v1.Audience
-	25, // 12: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	22, // 10: meridian.record.Service.class:type_name -> meridian.v1.Class
+	23, // 11: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	24, // 12: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
 	18, // 13: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
-	26, // 14: meridian.record.Move.view:type_name -> meridian.v1.Move
-	27, // 15: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	28, // 16: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	25, // 14: meridian.record.Move.view:type_name -> meridian.v1.Move
+	26, // 15: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	27, // 16: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
 	10, // 17: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	29, // 18: meridian.record.Pending.command:type_name -> meridian.request.Command
-	29, // 19: meridian.record.Pending.migration:type_name -> meridian.request.Command
-	30, // 20: meridian.record.Pending.in_force:type_name -> meridian.v1.ClassMigration
-	31, // 21: meridian.record.Pending.response:type_name -> meridian.request.Response
+	28, // 18: meridian.record.Pending.command:type_name -> meridian.request.Command
+	28, // 19: meridian.record.Pending.migration:type_name -> meridian.request.Command
+	29, // 20: meridian.record.Pending.in_force:type_name -> meridian.v1.ClassMigration
+	30, // 21: meridian.record.Pending.response:type_name -> meridian.request.Response
 	11, // 22: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	31, // 23: meridian.record.Memo.response:type_name -> meridian.request.Response
+	30, // 23: meridian.record.Memo.response:type_name -> meridian.request.Response
 	9,  // 24: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	32, // 25: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	31, // 25: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
 	16, // 26: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	19, // 27: meridian.record.LostUpgrades.upgrades:type_name -> meridian.record.LostUpgrades.Upgrade
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_statemachine_registry_record_record_proto_init() }
@@ -2660,7 +2594,7 @@ func file_internal_statemachine_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_statemachine_registry_record_record_proto_rawDesc), len(file_internal_statemachine_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,7 @@ const (
 	TenantKeys                 // name: record.Tenant
 	EgressKeys                 // a tenant's name: request.EgressRules
 	MigrationKeys              // a class's name: apiv1.MigrationHistory
-	LostUpgradeKeys            // a class's name: record.LostUpgrades
+	DoubtKeys                  // a class's name: record.Doubts
 )
 
 // Key makes a key that sorts as its numbers do.

@@ -146,11 +146,11 @@ func TestTheLastReleasesClassesComeThroughAmidTheirMigrations(t *testing.T) {
 	}
 	d.checkOrdinary("-copy")
 
-	d.upgrade(g.present, "--class returns", "1") // L4003
+	g.fails("no record says", g.present, "%s", d.command("--class returns", "1")) // L4003
+	d.upgrade(g.present, "--class returns --in-force A", "1")
 	d.expect("returns", "1:A")
-	for _, class := range []string{"cut", "behind"} {
-		g.fails("either of two modules", g.present, "%s", d.command("--class "+class, "3"))
-	}
+	g.fails("either of two modules", g.present, "%s", d.command("--class cut", "3"))
+	g.fails("no record says", g.present, "%s", d.command("--class behind", "3"))
 	d.upgrade(g.present, "--class cut", "3A")
 	d.expect("cut", "3:A")
 	d.upgrade(g.present, "--class behind", "2", "3")

@@ -49,43 +49,69 @@ func revivedAfter(t *testing.T, kept int, steps ...string) *earlierClass {
 	for _, step := range steps[:kept] {
 		backup = backup.after(step)
 	}
-	c.revive(backup)
+	c.revive(backup, false, 0, 1)
 	return c
 }
 
-const unrecorded, lostRecord = "no record says", "has lost the record"
+const unrecorded, lostRecord = "no record says", "may have lost the record"
 
-// L5320 and L5322.
-func TestTheRowsProveAModulesPlanOrItsUpgradeIsRefused(t *testing.T) {
-	steps := []string{"1", "2A", "3", "4B", "5A", "6"}
-	newEarlierClass(t, steps...).expectPlans(t, "0", "", "1", "", "2", "A", "3", "A", "4", "AB", "5", "AB")
-	disagreeing := newEarlierClass(t, steps...)
-	disagreeing.data = partition27{"6", []listed27{{name: "A"}, {name: "C"}, {name: "B"}}}
-	disagreeing.expectPlans(t, "3", unrecorded, "6", "ACB", "n", "ACB")
+// L5320, L5322 and L5601.
+func TestAModuleWhosePlanNoRecordStatesNeedsAStatement(t *testing.T) {
+	newEarlierClass(t, "1", "2A", "3", "4B", "5A", "6").expectPlans(t, "5", "AB", "1", unrecorded, "3", unrecorded, "3A", unrecorded, "3=A", "A", "6", "AB", "3", "A")
+	newEarlierClass(t, "1", "2A", "1", "1A", "3", "4B").expectPlans(t, "1", unrecorded, "1=A", "A")
+	newEarlierClass(t, "1", "2A", "1", "1A", "3A").expectPlans(t, "1", unrecorded)
+	newEarlierClass(t, "1A", "0", "2", "1B").expectPlans(t, "2", unrecorded)
+	edits := slices.Repeat([]string{"8", "9"}, keptEdits)
+	newEarlierClass(t, slices.Concat([]string{"1A", "0"}, edits, []string{"1B"})...).expectPlans(t, "9", unrecorded)
+	newEarlierClass(t, append(edits, "1A", "2", "3B")...).expectPlans(t, "2", "A")
+	newEarlierClass(t, "1", "2", "3").expectPlans(t, "4A", "A", "1", "")
 }
 
-// L5321.
-func TestUpgradesThatARevivalHasLostAreRepeatedInOrder(t *testing.T) {
-	revivedAfter(t, 0, "2A", "3B", "4").expectPlans(t, "4", lostRecord, "5", lostRecord, "3B", lostRecord, "2", lostRecord,
-		"2A", "A", "5", lostRecord, "3B", "AB", "4", "AB")
+// L5606.
+func TestARevivedPartitionIsNoWitness(t *testing.T) {
+	c := newEarlierClass(t, "1A", "2")
+	backup := c.data[0]
+	c.upgrade27("3B")
+	c.revive(backup, true, 0)
+	for _, step := range []string{"4", "5", "6B"} {
+		c.upgrade27(step)
+	}
+	c.expectPlans(t, "5", unrecorded, "7", "AB")
 }
 
-// L5441.
-func TestALostMigrationThatCameWithNoNewCodeIsRepeated(t *testing.T) {
-	revivedAfter(t, 1, "1", "1A", "1B").expectPlans(t, "2", lostRecord, "1", lostRecord, "1B", lostRecord, "1A", "A", "2", lostRecord, "1B", "AB", "2", "AB")
+// L5321, L5441, L5600 and L5605.
+func TestAfterAWholeRevivalEachUpgradeStatesItsPlan(t *testing.T) {
+	revivedAfter(t, 0, "2A", "3B", "4").expectPlans(t, "4", lostRecord, "5", lostRecord, "3B", lostRecord, "2", lostRecord, "2X=", "it is missing",
+		"2A=", "A", "5", lostRecord, "3B=A", "AB", "4", lostRecord, "4=A,B", "AB", "5", "AB", "2", "A")
+	revivedAfter(t, 1, "1", "1A", "1B").expectPlans(t, "2", lostRecord, "1", lostRecord, "1B", lostRecord)
+	revivedAfter(t, 1, "1A", "0", "2").expectPlans(t, "3", lostRecord, "3=", "", "4", "", "1", unrecorded)
+	revivedAfter(t, 1, "1A", "0", "2B", "3A").expectPlans(t, "2B=", "B", "4", lostRecord, "3A=B", "BA", "4=B,A", "BA")
+	revivedAfter(t, 0).expectPlans(t, "1", "")
 }
 
-func TestLostMigrationsAreGivenUpOnlyAsFarAsAsked(t *testing.T) {
-	revivedAfter(t, 0, "1A", "2B", "3C").expectPlans(t, "0", "", "4", lostRecord, "2B!", "B", "2B!", "B", "4", lostRecord, "3C", "BC")
-	revivedAfter(t, 0, "0A").expectPlans(t, "1X!", "it is missing", "1", lostRecord, "0!", "", "1", "", "2A", "A")
+// L5602 and P5603.
+func TestALostUpgradeWithALabelCanBeRepeated(t *testing.T) {
+	revivedAfter(t, 2, "1A/x", "0", "2A", "3B").expectPlans(t, "2A=", "A", "3B=A", "AB")
+	revivedAfter(t, 3, "1A", "2B", "1", "3A/x").expectPlans(t, "3A/x=A", "AA", "4", "have had: A,B,A#2", "4=A,A#2", "AA")
 }
 
-func TestARevivalThatHasLostNoMigrationAsksNothing(t *testing.T) {
-	revivedAfter(t, 3, "1A", "2", "0", "3").expectPlans(t, "4", "")
-	revivedAfter(t, 3, "1A", "0", "2B", "3B").expectPlans(t, "4", "B")
-	begunEmpty := newEarlierClass(t, "1A", "2")
-	begunEmpty.revive(partition27{module: "2"})
-	begunEmpty.expectPlans(t, "3", "")
+// L5604.
+func TestAClassThatBeganEmptyIsToldToRepeatNothing(t *testing.T) {
+	c := newEarlierClass(t, "1", "1A")
+	c.revive(partition27{module: "1"}, true, 0, 1)
+	c.expectPlans(t, "3", "all if the revival began the class empty", "3=", "")
+}
+
+// L5541 and L5542.
+func TestNeitherLaterEditsNorOnePartitionsUpgradeHideALoss(t *testing.T) {
+	revivedAfter(t, 0, append([]string{"1A"}, slices.Repeat([]string{"8", "9"}, keptEdits)...)...).expectPlans(t, "2", lostRecord)
+	c := revivedAfter(t, 0, "1A")
+	_, err := c.h.tryUpgrade(c.request(0, "2"))
+	c.h.expectRefusal(err, "upgrade --class")
+}
+
+func TestAStatementNamesEachOfTheClassesMigrationsOnce(t *testing.T) {
+	newEarlierClass(t, "1A").expectPlans(t, "2=B", "must come by --migrate", "2=A,A", "named twice", "2=A#2", "have had: A", "2", "A")
 }
 
 // P5442.
@@ -105,18 +131,9 @@ func TestARerunMayNotTakeAnotherMigrationOutOfForce(t *testing.T) {
 			t.Errorf("it has %q: %v", plan, err)
 		}
 	})
-	t.Run("as a repeat after a revival", func(t *testing.T) {
-		c, again := newEarlierClass(t, "2A", "3U"), func(u *apiv1.UpgradeRequest) { u.Again = "second" }
-		must(c.give("2A", again))(t)
-		c.each(func(s *record.Service) { s.Revivals++ })
-		must(c.give("3", func(u *apiv1.UpgradeRequest) { u.Revival = true }))(t)
-		c.expectPlans(t, "4", lostRecord)
-		if _, err := c.give("2A", again); !strings.Contains(fmt.Sprint(err), `"U" out of force`) {
-			t.Error(err)
-		}
-		if plan, err := c.give("4A", again); plan != "AUA" {
-			t.Errorf("a new build has %q: %v", plan, err)
-		}
+	t.Run("and the advice names all that must run first", func(t *testing.T) { // L5543
+		newEarlierClass(t).expectPlans(t, "2A", "A", "3U", "AU", "0", "", "4A/x", "--in-force A,U.", "4A/x=A,U", "AUA",
+			"5U/x", "AUAU", "3", "AU", "6A/y", "--in-force A,U,A#2,U#2.", "6A/y=A,U,A#2,U#2", "AUAUA")
 	})
 }
 
