@@ -13,6 +13,7 @@ import (
 	"meridian/internal/protocol/migrations"
 	"meridian/internal/statemachine/registry/record"
 	"meridian/internal/statemachine/registry/request"
+	"meridian/internal/testing/knownbug"
 )
 
 // classAfter takes steps such as "2A", which is the module 2 with the migration A. The module "code" is the first.
@@ -65,6 +66,17 @@ func TestAModuleWhosePlanNoRecordStatesNeedsAStatement(t *testing.T) {
 	newEarlierClass(t, slices.Concat([]string{"1A", "0"}, edits, []string{"1B"})...).expectPlans(t, "9", unrecorded)
 	newEarlierClass(t, append(edits, "1A", "2", "3B")...).expectPlans(t, "2", "A")
 	newEarlierClass(t, "1", "2", "3").expectPlans(t, "4A", "A", "1", "")
+}
+
+func TestAModuleThatNoRecordNamesIsNotTakenForNewCode(t *testing.T) {
+	if knownbug.Open(t, "L5544", `1 has "", and not "A"`) {
+		return
+	}
+	c := newEarlierClass(t, "1A", "2", "0")
+	c.reimport()
+	if plan, err := c.upgrade("1"); err == nil && plan != "A" {
+		t.Errorf(`1 has %q, and not "A"`, plan)
+	}
 }
 
 // L5606.
