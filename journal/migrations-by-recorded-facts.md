@@ -33,23 +33,30 @@ A migration keeps its place when a list is converted, so no instance's head is r
 ## What can't be known
 
 Format 27 lost two facts: whether a partition that lacks a migration began empty, and the name of a migration that was taken back and replaced. The grid refuses in both cases. The first needed one flag, `--lacking`.
-A third was thought to be lost beyond notice: the plan of a module that the lists don't name. The registry's earlier rows show such a module, so its plan is [replayed or refused](bugs/L5320-going-back-after-a-rollout-dropped-a-migration.md).
+A third is the plan of a module that the lists don't name. If the rows don't name it either, it [counts as new](bugs/L5544-an-unnamed-module-counts-as-new.md).
 
-## What a revival has lost
+## Where no record states the plan
 
-A class that is wholly revived before the registry has its history loses the names of its later migrations. The first guard asked at each upgrade whether that module followed a lost one, and [L5441](bugs/L5441-a-revived-class-skips-a-lost-migration.md) was three ways round it.
-Now the loss is a recorded fact too. The registry finds the earliest row that can have left the partitions as they are, and what later rows put in force is **owed**, in order. While anything is owed, the class gets no module or plan that its history lacks, except by an upgrade that repeats the oldest or gives it up.
+Twice the registry tried to work out from its rows what a class had done under 409739d9. First it compared modules, and [L5441](bugs/L5441-a-revived-class-skips-a-lost-migration.md) was three ways round that. Then it replayed the rows by that format's rule, and
+recorded lost migrations as owed, with `--skip-lost` to give them up. A tester found ten more faults, from [L5600](bugs/L5600-a-revival-brought-a-migration-back.md) on. The rows have gaps, no names, and nothing of what a revival passed on.
+
+Both are deleted. The registry believes only what a partition that was never revived has on record as a module's last plan. Otherwise it refuses, lists the migrations that it knows, and takes the plan from `--in-force`.
+After a whole revival it believes none, until a statement comes without `--migrate`. A statement passes the guards about plans, so no two of them can block each other.
+One inference is left, for going back one release: if the last release was new code, format 27 changed nothing but to add its migration.
 
 | rejected, by reasoning | why |
 |---|---|
-| Refuse while the rows name a run that the history lacks | Nothing ends that for an operator who gives it up. It also takes a name that format 27 erased for a loss, and misses a migration that the backup has as taken back |
-| Take going back by hash for giving up | Repeating the lost upgrades in order looks the same, and a migration that came with no new code has no module to go back to |
-| `--lacking spare` for giving up | An answer to one question would silently answer the other |
-| Prove a module's plan by its neighbour's ([P5442](bugs/P5442-no-way-back-after-an-earlier-way-back.md)) | One more special case, where format 27's whole rule is one short loop |
+| One flag that says "I know", and then the ordinary rule | Format 27 went back by another rule, so the same commands would give other plans. And the second lost migration would be unguarded |
+| State the lost migrations too, in one command | They would get no trial. A misspelt one would be in force, and instances born meanwhile would later run the real one |
+| Name a rerun by its label | Only a hash of that is recorded, so the refusal couldn't list it |
+| Ask after a partial revival too | The other partitions have the record |
+| Refuse every upgrade of one partition until the history is known | The command of 409739d9 sends only those. It still works for new code, if the rows prove that |
+
+It costs a question where the replay was right: going back more than one release across the rollout, and any whole revival of an upgraded class before its first `upgrade --class`. A wrong statement is obeyed.
 
 ## Wrong guesses
 
-- A new build that repeats a lost migration was to get the plan that the rows prove. That could drop an undoing, so it inherits the present plan. Looking into that found [L5540](bugs/L5540-a-new-build-after-going-back-migrated-twice.md).
+- The module that format 27's last migration had left was to keep the plan before that migration. The model showed that one upgrade could also go back, or return, and so change that plan. Hence the proof needs new code.
 - A partition with no migrations was to store nothing. Its export then forgot the modules before the first migration, and going back to those failed after an import.
 - A revived partition was to keep its backup's plan until the next upgrade. But its module's plan may have grown since, and instances born meanwhile would have been migrated though they had the new form.
 - The answer to `--lacking` was to be kept only in the partition. An older backup would have undone it, so the registry keeps it too.
@@ -59,8 +66,9 @@ Now the loss is a recorded fact too. The registry finds the earliest row that ca
 [`migration_model_test.go`](../internal/testing/e2e/migration_model_test.go) shares no code with the product. Its stories have random upgrades, goings back, misspelt names, upgrades of one partition, destroyed instances, imports and two revivals.
 18 run on real processes, for services and classes, and 400 without partitions or revivals in `sdktest`. It was written just after the code, and found no fault in it: the wrong guesses above were found by reading.
 
-That model has no class of 409739d9. [`earlier_class_model_test.go`](../internal/statemachine/registry/earlier_class_model_test.go) draws 600 pasts under that release, and drives the registry through goings back, revivals and repeats.
-It was written before the fix. Of 500 pasts, the old code skipped a lost migration in 112, refused a repeat in 36, and refused or misplanned a way back in 5. With 6,000, it also found two faults in the first draft of the fix: a repeat's second partition was refused, and one upgrade could pass over an owed migration.
+That model has no class of 409739d9. [`earlier_class_model_test.go`](../internal/statemachine/registry/earlier_class_model_test.go) draws 3,000 pasts under that release, with labels, gaps, imports, upgrades of one partition, and whole or partial revivals by either release.
+Each upgrade must give the plan that was meant, or be refused, and then statements must lead to that plan. Ordinary use must get no question. With the replay, 134 pasts got a wrong plan, and in 309 one partition was left to guess.
+Its first version had none of those pasts, and passed. It drives only the registry, so it checks plans and not instances.
 
 ## What it costs
 

@@ -10,4 +10,6 @@
 
 **What it costs.** A class of that release with migrations and over 32 edits, or an imported one, can't go back by hash alone to a module that its lists don't name.
 
-**The test.** `TestTheRowsProveAModulesPlanOrItsUpgradeIsRefused` in `registry`.
+**Since then** that inference has been [replaced](../migrations-by-recorded-facts.md#where-no-record-states-the-plan) by the operator's statement.
+
+**The tests** in `registry`: `TestAModuleWhosePlanNoRecordStatesNeedsAStatement`.

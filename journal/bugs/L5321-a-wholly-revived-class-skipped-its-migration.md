@@ -8,4 +8,6 @@
 
 **The fix.** If a revived partition's rows name a migration that the history lacks, the upgrade is refused until the operator repeats the oldest such. The rows have only a hash of its name, so the registry can't do that itself. Rows older than 32 edits are gone, and with them this evidence.
 
-**The test.** `TestUpgradesThatARevivalHasLostAreRepeatedInOrder` in `registry`.
+**Since then** that inference has been [replaced](../migrations-by-recorded-facts.md#where-no-record-states-the-plan) by the operator's statement.
+
+**The tests** in `registry`: `TestAfterAWholeRevivalEachUpgradeStatesItsPlan`.

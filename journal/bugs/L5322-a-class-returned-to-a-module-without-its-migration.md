@@ -8,4 +8,6 @@
 
 **The fix.** That of [L5320](L5320-going-back-after-a-rollout-dropped-a-migration.md).
 
-**The test.** `TestTheRowsProveAModulesPlanOrItsUpgradeIsRefused` in `registry`.
+**Since then** that inference has been [replaced](../migrations-by-recorded-facts.md#where-no-record-states-the-plan) by the operator's statement.
+
+**The tests** in `registry`: `TestAModuleWhosePlanNoRecordStatesNeedsAStatement`.

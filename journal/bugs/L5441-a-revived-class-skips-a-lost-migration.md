@@ -7,9 +7,11 @@ An upgrade to a new build is accepted without that, and all 40 instances keep th
 
 **The cause.** [L5321](L5321-a-wholly-revived-class-skipped-its-migration.md)'s refusal went by modules. It was skipped if the registry knew the module that the class was meant to have, or if the upgrade named a migration for a known module.
 
-**The fix.** When the registry takes the history, it records each lost migration as [owed](../migrations-by-recorded-facts.md#what-a-revival-has-lost). Until all are repeated in order, or given up with `--skip-lost`, the class gets no module or plan that its history lacks.
+**The fix.** When the registry takes the history, it records each lost migration as [owed](../migrations-by-recorded-facts.md#where-no-record-states-the-plan). Until all are repeated in order, or given up with `--skip-lost`, the class gets no module or plan that its history lacks.
 
 **What it costs.** One flag, one field of `UpgradeRequest`, and one record in the registry while something is owed. Going back by hash no longer gives a lost migration up. The grid also asks about one that was lost and had been taken back.
 Rows older than 32 edits are gone, and with them this evidence. An upgrade of a single partition before the first `upgrade --class` is not checked.
 
-**The tests** in `registry` are `TestALostMigrationThatCameWithNoNewCodeIsRepeated`, `TestLostMigrationsAreGivenUpOnlyAsFarAsAsked`, and the three that begin with `TestModelARevivedClass`.
+**Since then** that inference has been [replaced](../migrations-by-recorded-facts.md#where-no-record-states-the-plan) by the operator's statement.
+
+**The tests** in `registry`: `TestAfterAWholeRevivalEachUpgradeStatesItsPlan`.

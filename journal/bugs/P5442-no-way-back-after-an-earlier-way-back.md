@@ -9,4 +9,6 @@
 **The fix.** `replay27` replays the rows by that format's own rule, so a way back is no special case. Modules that a revival has lost get their plans too, as their migrations are repeated.
 A module is still refused if it had a migration whose name that format has erased.
 
-**The tests** in `registry` are `TestAModuleJustBeforeAKnownOneHasItsPlan` and `TestModelAnEarlierClassGoesBackToAnyModule`.
+**Since then** that inference has been [replaced](../migrations-by-recorded-facts.md#where-no-record-states-the-plan) by the operator's statement.
+
+**The tests** in `registry`: `TestAModuleJustBeforeAKnownOneHasItsPlan` and `TestModelOrdinaryUseAsksNothing`.
