@@ -397,6 +397,17 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L5440](L5440-a-rerun-in-two-commands.md): going forward after an undo, in two commands, migrated twice.
 - [P5442](P5442-no-way-back-after-an-earlier-way-back.md): a class that once took a migration back couldn't go back by hash.
 - [L5540](L5540-a-new-build-after-going-back-migrated-twice.md): a new build after going back migrated twice.
+- [L5600](L5600-a-revival-brought-a-migration-back.md): a revival brought back a migration that was taken back.
+- [L5601](L5601-going-back-used-an-outdated-plan.md): going back used an outdated plan.
+- [L5602](L5602-a-lost-upgrade-could-not-be-repeated.md): a lost upgrade could not be repeated, and the way on dropped the next.
+- [P5603](P5603-two-guards-refused-each-others-advice.md): two guards refused each other's advice.
+- [L5604](L5604-an-empty-class-was-told-to-migrate.md): a class that began empty was told to migrate its new data.
+- [L5605](L5605-a-migration-given-again-was-not-owed.md): a migration that was given again after a lost going back was skipped.
+- [L5606](L5606-a-revived-partitions-rows-proved-a-wrong-plan.md): a revived partition's rows proved a wrong plan.
+- [L5541](L5541-later-edits-hid-a-lost-migration.md): later edits hid a lost migration.
+- [L5542](L5542-one-partitions-upgrade-skipped-a-lost-migration.md): one partition's upgrade skipped a lost migration.
+- [L5543](L5543-a-refusal-named-only-the-undoing.md): a rerun's refusal named only the undoing.
+- [L5544](L5544-an-unnamed-module-counts-as-new.md): an old module that no record names counts as new.
 
 ## Work was not charged at its real cost
 
