@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -202,7 +203,7 @@ func (r *codeReader) find(ctx context.Context, hash []byte) ([]byte, error) {
 		}); err != nil {
 			return nil, err
 		}
-		if code != nil {
+		if sum := sha256.Sum256(code); bytes.Equal(sum[:], hash) { // a group may have had only its first parts
 			r.read[string(hash)] = code
 			return code, nil
 		}

@@ -1981,9 +1981,12 @@ func (x *Flush) GetGroups() []uint32 {
 // Module gives a group code to keep. The registry makes no group the owner of a service, and begins no
 // move toward it, before the group has answered ModuleReady for the service's module.
 type Module struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Code          []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Code  []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	// A large one comes in parts of control.ModulePartBytes, so that calls pass between them.
+	PartsBefore   uint32 `protobuf:"varint,3,opt,name=parts_before,json=partsBefore,proto3" json:"parts_before,omitempty"`
+	More          bool   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"` // parts follow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2033,20 @@ func (x *Module) GetCode() []byte {
 		return x.Code
 	}
 	return nil
+}
+
+func (x *Module) GetPartsBefore() uint32 {
+	if x != nil {
+		return x.PartsBefore
+	}
+	return 0
+}
+
+func (x *Module) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Migrate has a service's owner run a handler of another module, and switch to that if it succeeds: see registry/migration.go.
@@ -8639,10 +8656,12 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\tcondemned\x18\x04 \x01(\bR\tcondemned\"5\n" +
 	"\x05Flush\x12\x14\n" +
 	"\x05asker\x18\x01 \x01(\rR\x05asker\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"g\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\fR\x04code\"\xc5\x02\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\x12!\n" +
+	"\fparts_before\x18\x03 \x01(\rR\vpartsBefore\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\xc5\x02\n" +
 	"\aMigrate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +

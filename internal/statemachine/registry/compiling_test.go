@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/protocol/control"
 	"meridian/internal/statemachine/machine"
 	"meridian/internal/statemachine/registry/request"
 )
@@ -72,7 +74,7 @@ func TestAnOrdersModulesAreSentOneAtATime(t *testing.T) {
 				if distinct := slices.Compact(slices.Sorted(slices.Values(sent))); len(sent) != want || len(distinct) != want {
 					t.Fatalf("after step %d, %d modules have been sent, want %d, each once", step, len(sent), want)
 				}
-				if h.pass(140 * time.Millisecond); (step+1)%c.compilesEvery == 0 {
+				if h.passInSteps(140 * time.Millisecond); (step+1)%c.compilesEvery == 0 {
 					h.apply(h.slice(nil, 1, moduleReady([]byte(sent[min(step/c.compilesEvery, len(sent)-1)]))))
 				}
 			}
@@ -94,17 +96,52 @@ func TestModulesAreSentInTheOrderInWhichTheyWereWanted(t *testing.T) {
 	}
 	for range wanted {
 		h.acknowledge()
-		h.pass(2 * time.Second)
+		h.passInSteps(2 * time.Second)
 	}
 	if sent := h.modulesSent(); !slices.Equal(sent, wanted) {
 		t.Errorf("got %.2x, want %.2x", sent, wanted)
 	}
 }
 
-// modulesSent returns their hashes.
+func TestALargeModuleIsSentInPartsWithTimeBetweenThem(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(1, 0)
+	code := make([]byte, 8*control.ModulePartBytes+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(code)
+	h.told = nil
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("s", 0, code))))
+	var got []byte
+	for step := 0; len(got) < len(code); step++ {
+		before := len(got)
+		for _, m := range h.told {
+			if part := m.GetModule(); part != nil {
+				if got = append(got, part.Code...); part.More != (len(got) < len(code)) || int(part.PartsBefore)*control.ModulePartBytes != len(got)-len(part.Code) {
+					t.Fatalf("at %d bytes there is part %d, and more follow: %v", len(got), part.PartsBefore, part.More)
+				}
+			}
+		}
+		if len(got)-before > control.ModulePartBytes+5 || step > 20 {
+			t.Fatalf("step %d has sent from %d bytes to %d", step, before, len(got))
+		}
+		h.told = nil
+		h.pass(10 * time.Millisecond)
+	}
+	if !bytes.Equal(got, code) {
+		t.Error("the parts are not the module")
+	}
+}
+
+// passInSteps makes an entry for each part that is due.
+func (h *harness) passInSteps(span time.Duration) {
+	for range span / (10 * time.Millisecond) {
+		h.pass(10 * time.Millisecond)
+	}
+}
+
+// modulesSent returns the hashes of those that have begun.
 func (h *harness) modulesSent() (hashes []string) {
 	for _, m := range h.told {
-		if m.GetModule() != nil {
+		if m.GetModule() != nil && m.GetModule().PartsBefore == 0 {
 			hashes = append(hashes, string(m.GetModule().Hash))
 		}
 	}

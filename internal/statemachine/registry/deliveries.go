@@ -10,7 +10,7 @@ import (
 )
 
 // A module passes through its group's log, which holds up the calls behind it and costs the leader a copy for each follower. An order may need
-// hundreds. So a group is sent them at a pace, and no sooner than its compiler needs them. Small ones go together.
+// hundreds. So a group is sent them in parts and at a pace, and no sooner than its compiler needs them. Small ones go together.
 const (
 	timePerModuleByte = 64 * time.Nanosecond // 15 MiB a second
 	moduleBurst       = 16 * time.Millisecond
@@ -39,7 +39,7 @@ func (r *Registry) deliverModules() grid.Time {
 	return wake
 }
 
-// deliverTo sends a group the modules that are due, and returns when the next is.
+// deliverTo sends a group the parts that are due, and returns when the next is.
 // ModulesBusyUntil is the clock at which all that were sent will have had their time. It is 0 only if none is queued.
 func (r *Registry) deliverTo(g *record.Group) grid.Time {
 	for {
@@ -49,15 +49,19 @@ func (r *Registry) deliverTo(g *record.Group) grid.Time {
 		}
 		key, module := record.NamedKey(record.ModuleKeys, d.Hash), new(record.Module)
 		r.records.Get(key, module)
-		takes, wait := time.Duration(module.Bytes)*timePerModuleByte, -r.since(g.ModulesBusyUntil)-moduleBurst
-		if compiling >= modulesAhead && takes > moduleBurst {
+		wait, more := -r.since(g.ModulesBusyUntil)-moduleBurst, int64(d.PartsSent+1)*control.ModulePartBytes < module.Bytes
+		if compiling >= modulesAhead && d.PartsSent == 0 && more {
 			wait += compilerPatience
 		}
 		if wait > 0 && g.ModulesBusyUntil != 0 {
 			return r.env.Now.Add(min(wait, r.limits.TickEvery.Get()))
 		}
-		r.tell(g.Id, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: d.Hash, Code: r.records.GetLong(key)}}})
-		d.QueuedAt, g.ModulesBusyUntil = 0, max(g.ModulesBusyUntil, r.state.Clock)+int64(takes)
+		part := &control.Module{Hash: d.Hash, Code: r.records.GetPart(key, int(d.PartsSent)), PartsBefore: d.PartsSent, More: more}
+		r.tell(g.Id, &control.Message{Kind: &control.Message_Module{Module: part}})
+		g.ModulesBusyUntil = max(g.ModulesBusyUntil, r.state.Clock) + int64(len(part.Code))*int64(timePerModuleByte)
+		if d.PartsSent++; !more {
+			d.QueuedAt, d.PartsSent = 0, 0
+		}
 	}
 	if r.since(g.ModulesBusyUntil) >= compilerPatience {
 		g.ModulesBusyUntil = 0

@@ -181,7 +181,7 @@ func (h *harness) do(c *request.Command, body proto.Message) error {
 func (h *harness) compile(from int) {
 	var in machine.Inputs
 	for _, m := range slices.Clone(h.told[from:]) {
-		if module := m.GetModule(); module != nil && !h.down[m.to] {
+		if module := m.GetModule(); module != nil && !module.More && !h.down[m.to] {
 			in = h.slice(in, m.to, moduleReady(module.Hash))
 		} else if drop := m.GetDropModule(); drop != nil && !h.down[m.to] {
 			in = h.slice(in, m.to, moduleGone(drop.Hash, false))

@@ -55,34 +55,52 @@ func NewTable(env *machine.Env, disk *budgets.DiskCredit, pool *programs.Pool) T
 	}
 }
 
-// partBytes is the size of the parts that a module is stored in, so that none is a giant in the cache.
-const partBytes = 256 << 10
+func partKey(hash []byte, number int) []byte { return append(slices.Clone(hash), byte(number)) }
 
 // IsPart reports whether a key of keyspace.Modules holds part of a module's code. The parts sort in order.
 func IsPart(key, hash []byte) bool {
 	return len(key) == len(hash)+1 && bytes.HasPrefix(key, hash)
 }
 
-// Add stores a module that the registry has sent, and has the replicas compile it.
+// Add stores a module that the registry has sent, or a part of one. With the last it has the replicas compile it, or else refuses it.
 func (t *Table) Add(given *control.Module, uses LastUses) {
 	if len(given.Hash) != sha256.Size {
 		return
 	}
-	if !t.disk.MayGrowBy(len(given.Code)) {
+	hash, before := Hash(given.Hash), int(given.PartsBefore)
+	stored := (before == 0 || t.hasPart(given.Hash, before-1)) && t.disk.MayGrowBy(len(given.Code))
+	if stored {
+		for i, part := range slices.Collect(slices.Chunk(given.Code, control.ModulePartBytes)) {
+			t.env.Store.Set(keyspace.Modules, partKey(given.Hash, before+i), part)
+		}
+	} else if t.byHash[hash] == nil {
+		t.erase(given.Hash)
+	}
+	if given.More {
+		return
+	} else if !stored {
 		t.env.Note("module refused")
 		t.env.Tell(grid.Registry, &control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: given.Hash, Refused: true}}})
 		return
 	}
-	for i, part := range slices.Collect(slices.Chunk(given.Code, partBytes)) {
-		t.env.Store.Set(keyspace.Modules, append(slices.Clone(given.Hash), byte(i)), part)
-	}
-	hash := Hash(given.Hash)
 	if t.byHash[hash] == nil {
-		m := &Module{hash: hash, codeBytes: len(given.Code), since: t.env.Now, rank: t.env.Now}
+		m := &Module{hash: hash, codeBytes: before*control.ModulePartBytes + len(given.Code), since: t.env.Now, rank: t.env.Now}
 		t.makeRoom(m.memory(), uses)
 		t.add(m)
 	}
 	t.compiling[hash], t.changed = struct{}{}, true
+}
+
+func (t *Table) hasPart(hash []byte, number int) bool {
+	_, found := t.env.Store.Get(keyspace.Modules, partKey(hash, number))
+	return found
+}
+
+// erase frees a module's parts, which have no gap.
+func (t *Table) erase(hash []byte) {
+	for i := 0; t.hasPart(hash, i); i++ {
+		t.env.Store.Unset(keyspace.Modules, partKey(hash, i))
+	}
 }
 
 // Drop frees a module at the registry's order.
@@ -92,12 +110,14 @@ func (t *Table) Drop(hash []byte) {
 	}
 	if m := t.byHash[Hash(hash)]; m != nil {
 		t.env.Note("module dropped")
-		for i := 0; i*partBytes < m.codeBytes; i++ {
-			t.env.Store.Unset(keyspace.Modules, append(slices.Clone(hash), byte(i)))
+		for i := 0; i*control.ModulePartBytes < m.codeBytes; i++ {
+			t.env.Store.Unset(keyspace.Modules, partKey(hash, i))
 		}
 		t.remove(m)
 		delete(t.compiling, m.hash)
 		t.changed = true
+	} else {
+		t.erase(hash) // it may have begun to come
 	}
 	t.env.Tell(grid.Registry, &control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: hash}}})
 }

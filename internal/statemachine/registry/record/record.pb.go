@@ -717,8 +717,9 @@ type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`                    // it has been taken back, and the group has yet to say that it is gone
-	QueuedAt      int64                  `protobuf:"varint,5140,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"` // the clock, if it has yet to be sent: see registry/deliveries.go
+	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`                       // it has been taken back, and the group has yet to say that it is gone
+	QueuedAt      int64                  `protobuf:"varint,5140,opt,name=queued_at,json=queuedAt,proto3" json:"queued_at,omitempty"`    // the clock, if it has yet to be sent: see registry/deliveries.go
+	PartsSent     uint32                 `protobuf:"varint,5141,opt,name=parts_sent,json=partsSent,proto3" json:"parts_sent,omitempty"` // meanwhile
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +778,13 @@ func (x *Delivery) GetDropping() bool {
 func (x *Delivery) GetQueuedAt() int64 {
 	if x != nil {
 		return x.QueuedAt
+	}
+	return 0
+}
+
+func (x *Delivery) GetPartsSent() uint32 {
+	if x != nil {
+		return x.PartsSent
 	}
 	return 0
 }
@@ -2343,12 +2351,14 @@ const file_internal_statemachine_registry_record_record_proto_rawDesc = "" +
 	"\x0epilot_ended_at\x18\x96\x05 \x01(\x03R\fpilotEndedAt\x12\x1b\n" +
 	"\bslowness\x18\x97\x05 \x01(\x01R\bslowness\x12 \n" +
 	"\vslowness_at\x18\x98\x05 \x01(\x03R\n" +
-	"slownessAt\"n\n" +
+	"slownessAt\"\x8e\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
 	"\bdropping\x18\x03 \x01(\bR\bdropping\x12\x1c\n" +
-	"\tqueued_at\x18\x94( \x01(\x03R\bqueuedAt\"~\n" +
+	"\tqueued_at\x18\x94( \x01(\x03R\bqueuedAt\x12\x1e\n" +
+	"\n" +
+	"parts_sent\x18\x95( \x01(\rR\tpartsSent\"~\n" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +

@@ -138,7 +138,7 @@ func Each[T any, M interface {
 }
 
 // A long value is kept in parts, so that no page of a replica's catch-up has to hold all of it.
-const partBytes = 256 << 10
+const partBytes = control.ModulePartBytes
 
 func partKey(k []byte, part int) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(k), uint32(part))
@@ -162,6 +162,12 @@ func (s Store) DeleteLong(k []byte, bytes int64) {
 func (s Store) HasLong(k []byte) bool {
 	_, ok := s.env.Store.Get(spaceOf(k), partKey(k, 0))
 	return ok
+}
+
+// GetPart returns one part of what PutLong has stored.
+func (s Store) GetPart(k []byte, number int) []byte {
+	part, _ := s.env.Store.Get(spaceOf(k), partKey(k, number))
+	return slices.Clone(part)
 }
 
 // GetLong returns what PutLong has stored.
