@@ -41,4 +41,4 @@ With 30 modules, on other machines, one run each:
 The compiler now goes down to a third only while less than a fifth of its machine is idle (`process/restraint.go`). So new code takes twice as long to reach a busy group, and hardly longer on a quiet one. That rule was not timed: the run had a fixed third.
 The last run still had a wait of 1.5 s, in the second group, which changed its leader twice around the hottest service's takeover.
 
-**What is left.** A module is still one entry, whose 15 MB hold up the leader's other frames.
+In those runs a module was still one entry, whose 15 MB held up the leader's other frames. It now comes in parts.

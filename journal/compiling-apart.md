@@ -49,7 +49,7 @@ A deploy, an upgrade and an import in a row, with slices of 20 ms and on the dis
 
 ## What is left
 
-- A module is one entry, which takes 5 to 19 ms to apply for 2.5 MB, and often starts a collection. That is most of the remaining wait, and it grows with the module: one of 16 MiB was not measured, and should miss the aim. Sending it in parts would end that.
+- A module is one entry, which takes 5 to 19 ms to apply for 2.5 MB, and often starts a collection. That is most of the remaining wait, and it grows with the module: one of 16 MiB was not measured, and should miss the aim. It [now comes in parts](at-the-limits.md#new-code-on-a-busy-group).
 - A module whose initialisation fills far more memory than its code has bytes is initialised again in the replica, for up to a second.
 
 ## Wrong guesses

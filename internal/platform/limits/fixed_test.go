@@ -21,7 +21,7 @@ var fixed = map[string]string{
 	"past it an order waits for room like any other, as the scheduler's tests show": `schedule.throttledOrders`,
 
 	"backups': a layout, a check of a request, or a hint": `machine.cutSpace calls.IncarnationBits host.incarnationGap replica.maxBackupPageBytes replica.splitBytes replica.awaitedCheckpoints`,
-	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs consensus.foundingTerm sessions.Deferred tickets.storedAhead control.ModulePartBytes
+	"a name, a version or part of a format": `catchup.headBytes consensus.learnerIDs consensus.foundingTerm sessions.Deferred tickets.storedAhead
 		sessions.eraLength sessions.standInRevivals sessions.outcomeKeyBytes host.savedFormat sessions.historyKeyBytes stream.nameBytes machine.entryFormat machine.haltEntry machine.haltedState machine.FirstIndex machine.stateFormat registry.stateFormat
 		host.shed mailbox.SpilledCall mailbox.SpilledOutcome clocks.firstSteadyTime`,
 	"a unit, or a stand-in for never": `consensus.dealRations consensus.need consensus.noteWord host.onStandstill host.maxFactor host.recordKinds moves.View moves.Advance replica.link replica.onLost replica.due replica.gatherObservations

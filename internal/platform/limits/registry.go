@@ -96,6 +96,8 @@ type Registry struct {
 	AnnounceAfter Duration `default:"50ms" draw:"1ms.."`
 	// RowsPerMessage is how many rows one message carries.
 	RowsPerMessage Count `default:"4096" draw:"1.."`
+	// ModuleWindowBytes is the backlog toward a group beyond which it is sent no more of a module. A move's commit may wait behind that much.
+	ModuleWindowBytes Bytes `default:"1MiB" draw:"1B.."`
 	// MaxBacklogBytes is the backlog toward a group beyond which it is sent only what it has to act on.
 	MaxBacklogBytes Bytes `default:"32MiB" draw:"1B.."`
 }

@@ -74,7 +74,7 @@ func TestAnOrdersModulesAreSentOneAtATime(t *testing.T) {
 				if distinct := slices.Compact(slices.Sorted(slices.Values(sent))); len(sent) != want || len(distinct) != want {
 					t.Fatalf("after step %d, %d modules have been sent, want %d, each once", step, len(sent), want)
 				}
-				if h.passInSteps(140 * time.Millisecond); (step+1)%c.compilesEvery == 0 {
+				if h.pass(140 * time.Millisecond); (step+1)%c.compilesEvery == 0 {
 					h.apply(h.slice(nil, 1, moduleReady([]byte(sent[min(step/c.compilesEvery, len(sent)-1)]))))
 				}
 			}
@@ -96,7 +96,7 @@ func TestModulesAreSentInTheOrderInWhichTheyWereWanted(t *testing.T) {
 	}
 	for range wanted {
 		h.acknowledge()
-		h.passInSteps(2 * time.Second)
+		h.pass(2 * time.Second)
 	}
 	if sent := h.modulesSent(); !slices.Equal(sent, wanted) {
 		t.Errorf("got %.2x, want %.2x", sent, wanted)
@@ -131,10 +131,24 @@ func TestALargeModuleIsSentInPartsWithTimeBetweenThem(t *testing.T) {
 	}
 }
 
-// passInSteps makes an entry for each part that is due.
-func (h *harness) passInSteps(span time.Duration) {
-	for range span / (10 * time.Millisecond) {
-		h.pass(10 * time.Millisecond)
+// S5006: whatever else the registry has to say waits behind that.
+func TestAGroupThatAcknowledgesNothingIsSentLittleOfAModule(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(1, 0)
+	h.told, h.down[0] = nil, true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("s", 0, make([]byte, 4<<20)))))
+	sent := func() (bytes int) {
+		for _, m := range h.told {
+			bytes += len(m.GetModule().GetCode())
+		}
+		return bytes
+	}
+	if h.pass(3 * time.Second); sent() > defaults.Registry.ModuleWindowBytes.Get()+control.ModulePartBytes {
+		t.Errorf("it has been sent %d bytes", sent())
+	}
+	h.down[0] = false
+	if h.pass(time.Second); sent() != 4<<20 {
+		t.Errorf("once it is back, it has been sent %d bytes", sent())
 	}
 }
 

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -143,9 +142,7 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeANewKey(t *testing.T) {
 	h := newHarness(t, true)
 	h.found(3, 3)
 	h.logSecret("first")
-	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
-	h.pass(defaults.Registry.SilentAfter.Get())
+	h.backUp(2)
 	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
 	h.heard(2)
 	h.observations = &control.Observations{Secret: []byte("first"), Cut: 1}

@@ -10,7 +10,7 @@ import (
 )
 
 // A module passes through its group's log, which holds up the calls behind it and costs the leader a copy for each follower. An order may need
-// hundreds. So a group is sent them in parts and at a pace, and no sooner than its compiler needs them. Small ones go together.
+// hundreds. So a group is sent them in parts and at a pace, and no sooner than its link takes them or its compiler needs them. Small ones go together.
 const (
 	timePerModuleByte = 64 * time.Nanosecond // 15 MiB a second
 	moduleBurst       = 16 * time.Millisecond
@@ -46,6 +46,10 @@ func (r *Registry) deliverTo(g *record.Group) grid.Time {
 		d, compiling := nextDelivery(g)
 		if d == nil {
 			break
+		}
+		if r.limits.ModuleWindowBytes.Exceeded(r.env.Streams.Backlog(grid.GroupID(g.Id))) {
+			g.ModulesBusyUntil = max(g.ModulesBusyUntil, 1)
+			return r.env.Now.Add(r.limits.TickEvery.Get()) // an acknowledgement brings an entry sooner
 		}
 		key, module := record.NamedKey(record.ModuleKeys, d.Hash), new(record.Module)
 		r.records.Get(key, module)

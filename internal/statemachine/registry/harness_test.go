@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -167,6 +168,9 @@ func (h *harness) do(c *request.Command, body proto.Message) error {
 	before := len(h.told)
 	r := h.request(c)
 	h.apply(machine.Inputs(nil).Request(r))
+	for size := len(cmp.Or(c.GetDeploy().GetModule(), c.GetUpgrade().GetModule()).GetCode()); size > control.ModulePartBytes; size -= control.ModulePartBytes {
+		h.pass(control.ModulePartBytes * timePerModuleByte)
+	}
 	h.compile(before)
 	h.acknowledge()
 	if len(h.responses[r.ID]) != 1 {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -244,9 +245,7 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 	h.found(3, 3)
 	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 0 })), nil))(t)
 	h.apply(h.slice(nil, 2, begun(1, 0)))
-	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
-	h.pass(defaults.Registry.SilentAfter.Get())
+	h.backUp(2)
 	if refusal, ok := errors.AsType[*request.Refusal](h.do(deployOne("more", 2, []byte("code")), nil)); !ok || refusal.Code != request.Response_FULL {
 		t.Errorf("a deploy to the group gave %v", refusal)
 	}
@@ -278,9 +277,7 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
 	h.found(3, 3)
 	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 2 })), nil))(t)
 	h.apply(h.slice(nil, 0, begun(1, 0)))
-	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
-	h.pass(defaults.Registry.SilentAfter.Get())
+	h.backUp(2)
 	h.apply(machine.Inputs(nil).Request(h.request(deployOne("callee", 0, []byte("code")))))
 	h.acknowledge()
 	h.heard(2)
@@ -293,15 +290,23 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
 func TestAGroupLearnsTheRowsThatItMissedBeforeItsLookupIsAnswered(t *testing.T) {
 	h := newHarness(t, true)
 	h.found(3, 3)
-	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
-	h.pass(defaults.Registry.SilentAfter.Get())
+	h.backUp(2)
 	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
 	h.heard(2)
 	h.apply(h.slice(nil, 2, &control.Message{Kind: &control.Message_LookUp{LookUp: 1}}))
 	if got := h.heard(2); got != "callee " {
 		t.Errorf("it was told of %s", got)
 	}
+}
+
+// backUp has a group go down, and its backlog exceed the limit. A module stands for the rows of many commands.
+func (h *harness) backUp(group uint32) {
+	window, most := &defaults.Registry.ModuleWindowBytes, defaults.Registry.MaxBacklogBytes.Get()
+	defer window.Set(window.Get())
+	window.Set(2 * most)
+	h.down[group] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", group, bytes.Repeat([]byte("x"), most+1)))))
+	h.pass(time.Duration(most)*timePerModuleByte + defaults.Registry.SilentAfter.Get())
 }
 
 func deployOne(name string, group uint32, code []byte) *request.Command {

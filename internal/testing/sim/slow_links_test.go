@@ -135,10 +135,8 @@ func TestManyLargeResultsCrossALinkOnce(t *testing.T) {
 	expectResultsSentOnce(t, 32, 32)
 }
 
+// S5001
 func TestALargeModuleReachesAFarGroup(t *testing.T) {
-	if knownbug.Open(t, "S5001", `the module was sent \d+ times`) {
-		return
-	}
 	const size = 3_000_000 // which takes 24 s
 	scenario(t, calm(2, 3), func(s *simulation) {
 		c := s.create(paddedModule(1, size), 0)[0]
@@ -151,10 +149,8 @@ func TestALargeModuleReachesAFarGroup(t *testing.T) {
 	})
 }
 
+// S5006
 func TestAMovesCommitDoesNotWaitBehindModules(t *testing.T) {
-	if knownbug.Open(t, "S5006", `a call to the moved service waited`) {
-		return
-	}
 	scenario(t, calm(2, 3), func(s *simulation) {
 		hot, others := s.deployOn(0, 1)[0], new(apiv1.OrderRequest)
 		for i := range 24 {
@@ -166,7 +162,7 @@ func TestAMovesCommitDoesNotWaitBehindModules(t *testing.T) {
 		id := s.pauseOnceChecked(hot)
 		defer s.slowLinks(16, toAndFrom(1))()
 		s.give(others)
-		s.pass(2 * time.Second) // by when all the modules are in the stream
+		s.pass(2 * time.Second) // by when the modules would all be in the stream, at the pace of a fast link
 		s.setPaused(id, false)
 		s.pass(30 * time.Second)
 		s.expect(s.longestWait(hot, 0) < 3*time.Second, "a call to the moved service waited %v", s.longestWait(hot, 0))
