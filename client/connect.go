@@ -222,8 +222,10 @@ func (f *failover) tryGateways(request *http.Request, token string) (response *h
 		if len(gateways) > 1 {
 			send = f.routes[i].watchedRoundTrip
 		}
-		if response, err = send(attempt); err == nil {
-			response, err = f.routes[i].checkAuthor(response)
+		if err = f.routes[i].checkAddress(request.Context(), attempt, send); err == nil {
+			if response, err = send(attempt); err == nil {
+				response, err = f.routes[i].checkAuthor(response)
+			}
 		}
 		unready := err == nil && response.Header.Get(apiv1.UnreadyHeader) != ""
 		if unready && response.Header.Get(apiv1.UnreadyHeader) == attempt.Header.Get(apiv1.UnreadyHeader) {
@@ -239,7 +241,7 @@ func (f *failover) tryGateways(request *http.Request, token string) (response *h
 		unsent := !connected.Load() || ok && failure.Op == "dial" || proxied && proxy.Refused()
 		if err != nil || unready || turnsTokenAway(response) || response.StatusCode == http.StatusServiceUnavailable {
 			if f.preferred.Store(i + 1); request.Context().Err() != context.Canceled {
-				f.routes[i].fail(err != nil && !unsent)
+				f.routes[i].fail(err != nil && !unsent || errors.Is(err, errSilent))
 			}
 		} else {
 			if turn > 0 {

@@ -95,8 +95,8 @@ func TestManyShortSessionsLeaveLittleUnacknowledged(t *testing.T) {
 // L891. That is how nginx answers if it has lost the gateway, and its page for that is missing.
 func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	var requests atomic.Int64
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if w.Header().Set("Content-Type", "application/proto"); requests.Add(1) > 1 {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "application/proto"); r.Method == http.MethodPost && requests.Add(1) > 1 {
 			http.Error(w, "<html>404 Not Found</html>", http.StatusNotFound)
 		}
 	}))
@@ -113,17 +113,24 @@ func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	}
 }
 
-// L891. The first request at an address has been passed on. It must not be called refused, nor be sent to the next gateway.
+// L891, L5625. The first change at an address has been passed on. It must not be called refused, nor be sent to the next gateway.
 func TestAFirstChangeThatMeetsAnErrorPageIsInDoubt(t *testing.T) {
 	for name, page := range map[string]http.HandlerFunc{
 		"missing":         func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusNotFound) },
 		"missing, in Go":  http.NotFound,
 		"not for a POST":  func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusMethodNotAllowed) },
+		"unreadable":      func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusForbidden) },
+		"with a password": func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusUnauthorized) },
+		"gone":            func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusGone) },
 		"at another path": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/50x.html", http.StatusFound) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			var passedOn atomic.Int64
-			proxy := httptest.NewServer(page)
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/healthz" { // the gateway lives until it is given a request
+					page(w, r)
+				}
+			}))
 			defer proxy.Close()
 			next := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if w.Header().Set("Content-Type", "application/proto"); r.URL.Path == apiv1connect.GridCallProcedure {
@@ -147,6 +154,28 @@ func TestAFirstChangeThatMeetsAnErrorPageIsInDoubt(t *testing.T) {
 				t.Errorf("a read has not passed over the wrong address: %v", err)
 			}
 		})
+	}
+}
+
+// P5622. A change is refused only if it was not sent, and a proxy need pass no path but the change's own.
+func TestAFirstChangeIsSentOnlyWhereItsPathLeadsToAGateway(t *testing.T) {
+	var sent atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 1 {
+			sent.Add(1)
+		}
+		if w.Header().Set("Content-Type", "application/proto"); r.URL.Path != apiv1connect.GridCallProcedure {
+			http.Error(w, "<html>", http.StatusNotFound)
+		}
+	}))
+	defer proxy.Close()
+	c, _ := New(Config{Gateways: []string{proxy.URL}})
+	defer c.Close()
+	if _, err := c.Grid().CreateTenant(t.Context(), connect.NewRequest(&apiv1.CreateTenantRequest{Name: "acme"})); connect.CodeOf(err) != connect.CodeFailedPrecondition || sent.Load() != 0 {
+		t.Errorf("a change at a closed path was sent %d times: %v", sent.Load(), err)
+	}
+	if _, err := c.Grid().Call(t.Context(), connect.NewRequest(&apiv1.CallRequest{Address: "a"})); err != nil || sent.Load() != 1 {
+		t.Errorf("a call was sent %d times: %v", sent.Load(), err)
 	}
 }
 

@@ -62,8 +62,7 @@ func (r *route) watchedRoundTrip(request *http.Request) (*http.Response, error) 
 func (r *route) silent(ctx context.Context, gateway *url.URL) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	probe := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: gateway.Scheme, Host: gateway.Host, Path: "/healthz"}, Header: http.Header{}}
-	response, err := r.roundTrip(probe.WithContext(ctx))
+	response, err := r.roundTrip(healthCheck(gateway).WithContext(ctx))
 	if err == nil {
 		response.Body.Close()
 	}
@@ -87,4 +86,11 @@ func (b answerBody) Read(p []byte) (int, error) {
 func (b answerBody) Close() error {
 	defer b.cancel(nil)
 	return b.ReadCloser.Close()
+}
+
+func healthCheck(gateway *url.URL) *http.Request {
+	return &http.Request{
+		Method: http.MethodGet, URL: &url.URL{Scheme: gateway.Scheme, Host: gateway.Host, Path: "/healthz"}, Header: http.Header{},
+		GetBody: func() (io.ReadCloser, error) { return http.NoBody, nil }, // so that it can be sent again in HTTP/1.1
+	}
 }

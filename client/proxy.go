@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -65,9 +66,11 @@ var readingProcedures = []string{
 //
 // A proxy that has passed a request on, and lost its gateway, may redirect to an error page, or fail to serve one. Where requests are
 // known to reach a gateway, that is the likely meaning of such a status. Elsewhere the address is likelier to be wrong, but only a read can risk that guess.
+// A change is in doubt even if the page is one that the proxy forbids, or wants a password for: see checkAddress.
 func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	if response.StatusCode == http.StatusOK {
 		r.reached.Store(true)
+		r.checked.Store(true)
 		r.namesFormats.Store(response.Header.Get(apiv1.FormatsHeader) != "")
 		return response, nil
 	}
@@ -77,6 +80,7 @@ func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	_ = json.Unmarshal(start, &own) // anything else leaves no code
 	long := len(start) == maxErrorBytes && bytes.HasPrefix(start, []byte(`{"code":`))
 	if unknownProcedure := string(start) == "404 page not found\n" && r.mayLack(response); err != nil || own.Code != 0 || long || unknownProcedure {
+		r.checked.Store(true)
 		response.Body = struct {
 			io.Reader
 			io.Closer
@@ -85,16 +89,61 @@ func (r *route) checkAuthor(response *http.Response) (*http.Response, error) {
 	}
 	body.Close()
 	e := proxyError(response)
-	e.errorPage = (r.reached.Load() || !slices.Contains(readingProcedures, response.Request.URL.Path)) &&
-		(e.Status < http.StatusBadRequest || e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
+	if slices.Contains(readingProcedures, response.Request.URL.Path) {
+		e.errorPage = r.reached.Load() && (e.Status < http.StatusBadRequest || e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
+	} else {
+		e.errorPage = e.Refused() && !slices.Contains(faultsOfRequests, e.Status)
+	}
+	return nil, e.withCode()
+}
+
+// faultsOfRequests are the statuses that speak of the request itself. Any other may speak of an error page.
+var faultsOfRequests = []int{
+	http.StatusBadRequest, http.StatusLengthRequired, http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong, http.StatusUnsupportedMediaType,
+	http.StatusExpectationFailed, http.StatusMisdirectedRequest, http.StatusUpgradeRequired, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge,
+	http.StatusNotImplemented, http.StatusHTTPVersionNotSupported,
+}
+
+func (e *ProxyError) withCode() error {
 	switch {
 	case e.lasting():
-		return nil, connect.NewError(connect.CodeFailedPrecondition, e)
+		return connect.NewError(connect.CodeFailedPrecondition, e)
 	case e.Refused():
-		return nil, connect.NewError(connect.CodeResourceExhausted, e)
+		return connect.NewError(connect.CodeResourceExhausted, e)
 	default:
-		return nil, connect.NewError(connect.CodeUnavailable, e)
+		return connect.NewError(connect.CodeUnavailable, e)
 	}
+}
+
+// checkAddress comes before a change that would be the first request at an address. Afterwards a wrong address could not be told from
+// an error page. If it fails, the change has not been sent. It takes the context apart, since the change's own traces its connection.
+func (r *route) checkAddress(ctx context.Context, change *http.Request, send func(*http.Request) (*http.Response, error)) error {
+	if r.checked.Load() || slices.Contains(readingProcedures, change.URL.Path) || change.Header.Get("Content-Type") != "application/proto" {
+		return nil
+	}
+	response, err := send(healthCheck(change.URL).WithContext(ctx)) // which takes none of the token's rate
+	if err != nil {
+		return err
+	}
+	if response.Body.Close(); response.StatusCode == http.StatusOK {
+		r.checked.Store(true)
+		return nil
+	}
+	// A proxy may pass only some paths. So try the change's own, with a body that is no message.
+	blank := change.Clone(ctx)
+	blank.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader([]byte{0xff})), nil }
+	blank.Body, _ = blank.GetBody()
+	blank.ContentLength = 1
+	if response, err = send(blank); err != nil {
+		return err
+	}
+	if response, err = r.checkAuthor(response); err == nil {
+		response.Body.Close()
+	} else if e, _ := errors.AsType[*ProxyError](err); e.errorPage {
+		e.errorPage = false
+		return e.withCode()
+	}
+	return nil
 }
 
 // mayLack reports whether a plain 404 can be a gateway's word that it lacks a procedure. Any proxy that is written in Go has the same words.
@@ -110,7 +159,8 @@ type route struct {
 	negotiating, plainHTTP2 *http.Transport
 	onlyHTTP1               atomic.Bool
 	reached                 atomic.Bool // some request has succeeded
-	namesFormats            atomic.Bool // the last such response did, as all of that gateway's do
+	checked                 atomic.Bool // a gateway has answered, if only with an error
+	namesFormats            atomic.Bool // the last success did, as all of that gateway's do
 	setback                 atomic.Pointer[setback]
 	uploading               atomic.Int64  // the bytes of the watched requests that have no answer yet
 	heard                   atomic.Uint64 // counts the pieces of their answers

@@ -75,11 +75,7 @@ func TestAProxysAnswerIsNotTakenForTheGrids(t *testing.T) {
 		// The first has no sequence, so it is the client's question for one that meets the proxy.
 		for i, pin := range []*connect.Request[apiv1.PinRequest]{connect.NewRequest(new(apiv1.PinRequest)), placedPin()} {
 			_, err = c.Grid().Pin(t.Context(), pin)
-			want := code
-			if i == 1 && status == http.StatusNotFound { // L891: the change itself may have been passed on
-				want = connect.CodeUnavailable
-			}
-			if connect.CodeOf(err) != want || !strings.Contains(err.Error(), "doorman") {
+			if connect.CodeOf(err) != code || !strings.Contains(err.Error(), "doorman") {
 				t.Errorf("request %d, which met %d: %v", i, status, err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -56,6 +57,12 @@ func certificateAdvice(err error) string {
 func refusedByProxy(err error) bool {
 	proxy, is := errors.AsType[*client.ProxyError](err)
 	return is && proxy.Refused()
+}
+
+// barredByProxy is true even if the request is in doubt. A proxy's rules won't change while a command waits.
+func barredByProxy(err error) bool {
+	proxy, is := errors.AsType[*client.ProxyError](err)
+	return is && (proxy.Status == http.StatusUnauthorized || proxy.Status == http.StatusForbidden)
 }
 
 // explain adds what to do next to an error of the API.

@@ -189,7 +189,7 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 			return nil, r.explain(waiting)
 		case waiting != nil && turnedAway(err):
 			return nil, advise(apiError{err}, "An earlier attempt had no answer, so the request may have taken effect: %s", reason(waiting))
-		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err):
+		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err) || barredByProxy(err):
 			return nil, r.explain(err)
 		case waiting != nil && untrusted(err): // this copy was not sent, which says nothing of an earlier one
 			err = waiting
