@@ -76,3 +76,52 @@ func TestADrainThatIsUndoneDuringItsChecksIsNotSafe(t *testing.T) {
 		}
 	}
 }
+
+// P5623: as above, but the group gets a service, and is closed again.
+func TestAGroupThatGetsAServiceDuringADrainsChecksIsNotSafe(t *testing.T) {
+	t.Parallel()
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 3, Replicas: 1})
+	d, other := operatorAt(g, 0), g.Group(2)[0]
+	code, err := guestbuild.Dir(t.Context(), "../../../examples/counter")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ask(t, d.Deploy, &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: "c", Group: new(uint32(1))}}})
+	moveTo := func(group uint32) {
+		ask(t, d.Order, &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "c", Group: group}}})
+		eventually(t, "the move has ended", func() bool {
+			return ask(t, d.Where, &apiv1.WhereRequest{Address: "c"}).Group == group
+		})
+	}
+	closeGroup := func() <-chan bool {
+		safe := make(chan bool, 1)
+		go func() {
+			response, err := d.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
+			safe <- err == nil && response.Msg.Safe
+		}()
+		eventually(t, "the group is closed", func() bool {
+			return slices.ContainsFunc(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups, (*apiv1.Group).GetDraining)
+		})
+		return safe
+	}
+	for wait := 100 * time.Millisecond; wait < time.Second; wait += 200 * time.Millisecond {
+		moveTo(0)
+		eventually(t, "the group is empty", func() bool { return ask(t, d.Drain, &apiv1.DrainRequest{Group: 1}).Safe })
+		ask(t, d.Drain, &apiv1.DrainRequest{Group: 1, Undo: true})
+		if err := other.Pause(); err != nil {
+			t.Fatal(err)
+		}
+		first := closeGroup()
+		time.Sleep(wait)
+		ask(t, d.Drain, &apiv1.DrainRequest{Group: 1, Undo: true})
+		moveTo(1)
+		second := closeGroup()
+		if err := other.Resume(); err != nil {
+			t.Fatal(err)
+		}
+		if a, b := <-first, <-second; a || b {
+			t.Errorf("opened after %v, the group has a service and is called safe to retire", wait)
+		}
+		ask(t, d.Drain, &apiv1.DrainRequest{Group: 1, Undo: true})
+	}
+}

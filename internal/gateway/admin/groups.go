@@ -284,17 +284,22 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 	}
 	response.Services, response.WaitingFor = s.keepsGroup(ctx, survey, r.Msg.Group)
 	if len(response.WaitingFor) == 0 {
-		after, err := s.survey(ctx, false, queryTimeout) // the groups may have taken seconds to answer
+		after, err := s.survey(ctx, true, queryTimeout) // the groups may have taken seconds to answer
 		if err != nil {
 			return nil, err
 		}
-		closed := slices.ContainsFunc(after.Groups, func(g *apiv1.Group) bool { return g.Group == r.Msg.Group && g.Draining })
-		if !slices.Contains(survey.Drained, r.Msg.Group) || !closed { // it has a deleted service, or has been opened since
+		if !isDrained(survey, r.Msg.Group) || !isDrained(after, r.Msg.Group) { // it has a deleted service, or has been opened since
 			response.WaitingFor = []string{"it to be drained again"}
 		}
 	}
 	response.Safe = len(response.WaitingFor) == 0
 	return connect.NewResponse(response), nil
+}
+
+// isDrained reports whether a group is closed, has no service, and is part of no move.
+func isDrained(survey *request.Survey, id uint32) bool {
+	return slices.Contains(survey.Drained, id) &&
+		slices.ContainsFunc(survey.Groups, func(g *apiv1.Group) bool { return g.Group == id && len(registryNeeds(survey, g)) == 0 })
 }
 
 // RetireGroup refuses unless Drain would call it safe or, for a dead group, unless that is down.
