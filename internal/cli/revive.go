@@ -34,6 +34,7 @@ type revival struct {
 	callees      map[grid.ServiceID]host.Counterpart // nil for a backup of the grid's own past: see host.ForeignCalls
 	from         place.Place
 	loaded       *backup.Manifest // once this run has loaded all services from it
+	release      func()           // lets that be pruned
 }
 
 func reviveCommand() *cobra.Command {
@@ -70,12 +71,13 @@ If the command is cut short, run it again. If the group can be brought back, do 
 			if err == nil && resume {
 				err = v.resume(ctx, addresses)
 			}
-			if err != nil {
-				return err
+			if err == nil {
+				err = offerTrust(ctx, r, clocksAreRight)
 			}
-			err = offerTrust(ctx, r, clocksAreRight)
 			if failure := v.restoreUsage(ctx); failure != nil { // last, so that no service waits for it
 				r.note("Warning: the usage of deleted services may be too low until you run this again: %v", failure)
+			} else if v.loaded != nil { // otherwise the mark outlasts this run, since the next needs the same backup
+				v.release()
 			}
 			return err
 		}),
@@ -153,8 +155,8 @@ func (v *revival) revive(ctx context.Context, name string, resuming bool) error 
 		}
 		return advise(err, "Run this again to go on.")
 	}
-	v.from, v.loaded = from, m
-	if release(); resuming {
+	v.from, v.loaded, v.release = from, m, release
+	if resuming {
 		return nil
 	}
 	return report(v.cmd, map[string]any{"revived": len(services), "backup": m.ID},
@@ -373,7 +375,7 @@ func (v *revival) resume(ctx context.Context, addresses []string) error {
 			return fmt.Errorf("nothing was resumed: %q was not revived from group %d", address, v.group)
 		}
 	}
-	if len(services) == 0 {
+	if len(services) == 0 && v.loaded == nil {
 		return fmt.Errorf("no service was revived from group %d", v.group)
 	}
 	var mu sync.Mutex
