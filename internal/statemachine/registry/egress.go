@@ -34,10 +34,13 @@ func (r *Registry) editEgress(c *request.Command, tenant string, edit func(*requ
 	if err := checkAsOf(c, *asOf, "these rules"); err != nil {
 		return nil, err
 	}
+	if c.AsOf > *asOf { // even if the edit fails, for the command that adds what it would remove may be on its way
+		*asOf = c.AsOf
+		r.records.Put(record.NamedKey(record.EgressKeys, tenant), rules)
+	}
 	if err := edit(rules); err != nil {
 		return nil, err
 	}
-	*asOf = max(*asOf, c.AsOf)
 	r.records.Put(record.NamedKey(record.EgressKeys, tenant), rules)
 	r.noteEgressChange()
 	return &request.EgressRulesList{Tenants: []*request.EgressRules{withoutValues(rules)}, Held: r.state.EgressHeld}, nil

@@ -131,6 +131,25 @@ func TestALateChangeOfHostsSecretsOrMetricsDoesNotUndoTheNext(t *testing.T) {
 	}
 }
 
+// P5624.
+func TestALateFirstAdditionCanBeTakenBack(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	g := gridtest.StartWarm(t, localgrid.Options{Groups: 1, Replicas: 1})
+	at := "--token " + g.Token() + " --endpoint " + g.Gateways()[0]
+	for _, c := range []struct{ procedure, late, next, absent string }{
+		{"SetEgress", "egress allow pay.example:443", "egress deny pay.example:443", "not among the allowed"},
+		{"SetSecret", "secret set pay --for pay.example:443", "secret delete pay", "there is no secret"},
+	} {
+		deliver := holdUp(t, u, g, c.procedure, c.late)
+		u.fails(at+" "+c.next, c.absent)
+		answer := deliver()
+		if got := u.run("%s egress list", at); strings.Contains(got, "pay.example") || !strings.Contains(answer, "has overtaken") {
+			t.Errorf("the late %s was answered %q, and now:\n%s", c.procedure, answer, got)
+		}
+	}
+}
+
 func TestALateMoveDoesNotUndoACommandThatMovedNothing(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
