@@ -10,8 +10,6 @@
 
 **The first request.** That can't tell this from a wrong address, and was still told that it was refused. With a second gateway it was sent again, so a call with no identity could run twice.
 Now only a procedure that reads takes such a status for a wrong address. A program whose first request is a change gets `UNAVAILABLE` there, and its next goes to the next gateway.
-So `backup`, `trust-clocks` and `trust-disks` at a wrong address name the proxy and wait for their timeout, where they failed at once.
-A probe before the change would spare it that, but would cost a round trip and some of the token's rate, and would fail at a proxy that passes only some procedures.
+That made `backup` wait at a wrong address, which [P5622](P5622-backup-waited-at-a-wrong-address.md) mended. The list of statuses was too short: see [L5625](L5625-an-unreadable-error-page-ran-a-call-twice.md).
 
 **The tests.** `TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged` and `TestAFirstChangeThatMeetsAnErrorPageIsInDoubt`, in `client`.
-`TestAProxysAnswerIsNotTakenForTheGrids` had demanded a refusal for a first change that meets a 404, which is this bug. It now demands `UNAVAILABLE` in that one case.

@@ -370,6 +370,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [reviving across a migration](../reviving-across-a-migration.md): a revived service got its latest code with its old data.
 - [K6](K6-a-delayed-request-undoes-a-later-one.md): a program's delayed request can undo its later one.
 - [L5560](L5560-a-late-allow-undid-a-deny.md): a late `egress allow` undid a `deny`, and a late `secret set` put an old secret back.
+- [P5624](P5624-a-late-first-allow-could-not-be-taken-back.md): a late first `egress allow` or `secret set` could not be taken back.
 - [K7](K7-two-machines-of-one-generation.md): two machines could run as one replica.
 - [K52](K52-a-refused-command-leaves-its-signature.md): a refused command leaves its signature behind.
 - [P916](P916-a-certificate-that-is-not-yet-valid.md): a certificate that was not yet valid looked like a silent grid.
@@ -392,6 +393,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P4322](P4322-revive-chose-a-smaller-group.md): `revive` put a service on a smaller group, though a large one had room.
 - [P5042](P5042-a-waiting-drain-undid-its-undoing.md): a `drain` that was still waiting closed its group again after `drain --undo`.
 - [P5565](P5565-an-undone-drain-was-called-safe.md): `drain` called a group safe to retire after `drain --undo` had returned.
+- [P5623](P5623-a-group-that-was-closed-again-was-called-safe.md): `drain` called a group safe that had been opened, given a service and closed again.
 - [S5041](S5041-up-met-the-foundings-of-a-killed-up.md): `up` met the foundings of a killed `up`.
 - [S4119](S4119-a-classes-import-could-not-be-run-again.md): a class's import could not be run again once an instance had changed.
 - [L5440](L5440-a-rerun-in-two-commands.md): going forward after an undo, in two commands, migrated twice.
@@ -574,6 +576,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L2024](L2024-cut-headers-passed-for-an-empty-reply.md): in Chromium, a response that broke off in its headers passed for an empty reply.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
+- [L5625](L5625-an-unreadable-error-page-ran-a-call-twice.md): an error page that the proxy could not read made a call run twice.
+- [P5622](P5622-backup-waited-at-a-wrong-address.md): `backup` waited a minute at a wrong address.
 - [L5562](L5562-a-live-schedule-hid-a-dead-one.md): a live schedule of backups hid a dead one.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
 - [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
@@ -694,6 +698,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L5043](L5043-a-class-was-revived-from-its-namesake.md): a class that was revived from a left-behind backup had its instances in the wrong partitions.
 - [L5441](L5441-a-revived-class-skips-a-lost-migration.md): a wholly revived class could still skip a lost migration.
 - [L5561](L5561-a-revival-lost-deleted-services-usage.md): a revival lost the usage of deleted services, though the backup had it.
+- [L5620](L5620-a-failed-resume-skipped-the-usage.md): `revive --resume` skipped the usage of a group that had only deleted services.
+- [L5621](L5621-a-backup-was-pruned-before-its-usage-was-read.md): a schedule pruned the backup before `revive` had read the usage from it.
 
 ## An error was taken for proof of its cause
 
