@@ -252,3 +252,8 @@ The 54 replicas of groups were level 7 s after their start at the median, and 22
 **Wrong guesses.** That the spin would find the crowded hosts: generators and gateways that lost nothing in it were later denied up to 2.4 cores. And that quiet hosts would give good waits.
 
 The cluster was held for 19 minutes, which is 267 core-hours.
+
+## The question with many modules
+
+Since then a lone copy comes from all followers and has a thread that writes, arrivals are cached, small moves pause, and modules come in parts. No run of the whole grid has had more than one module, or a compiler on each machine.
+With 24 modules on the hot groups, what are the order's times and its stall above a control's? Three groups can't show what 46 destinations that compile at once do to a call that fans out. One run and its control answer that.
