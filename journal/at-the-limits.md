@@ -28,7 +28,7 @@ Each row is of one run of 34 s, on one set of virtual machines, with no control.
 The destination's leader had 0.7 cores idle before the order, and none in it. Its host then denied it 0.3 cores, it gave way for that, and the same befell the next.
 
 - **The modules came faster than they were compiled:** six a second, for a compiler that takes under two. Each costs the leader 15 MB of sending.
-- **The compiler took all that was idle.** Its low priority holds only within the machine. The host counts its own work for the machine's packets against the same two cores, and then stops all of it. A container's quota would do the same.
+- **The compiler took all that was idle.** Its low priority holds only within the machine. The host counts its own work for the machine's packets against the same two cores, and then stops all of it. A container's quota would do the same, and the compiler doesn't see that.
 
 With 30 modules, on other machines, one run each:
 
@@ -38,7 +38,7 @@ With 30 modules, on other machines, one run each:
 | **modules are sent as the compiler needs them** | 0.0 | 768 ms, in a run whose waits were twice as long before the order | 25.4 |
 | **and the compiler has a third of a core** | 0.3 to 0.5 | 376 ms | 50.8 |
 
-The compiler now goes down to a third only while less than a fifth of its machine is idle (`process/restraint.go`). So new code takes twice as long to reach a busy group, and hardly longer on a quiet one. That rule was not timed: the run had a fixed third.
+The compiler now goes down to a third only while less than a fifth of its machine is idle (`sandbox/restraint.go`). So new code takes twice as long to reach a busy group, and hardly longer on a quiet one. That rule was not timed: the run had a fixed third.
 The last run still had a wait of 1.5 s, in the second group, which changed its leader twice around the hottest service's takeover.
 
 In those runs a module was still one entry, whose 15 MB held up the leader's other frames. It now comes in parts.

@@ -201,7 +201,7 @@ func TestExpiryEndsPlainCallsAndQueries(t *testing.T) {
 		g := newTestGrid(t)
 		gateway := g.open(0, Config{})
 		go func() {
-			for gateway.room.Load() == 0 && t.Context().Err() == nil {
+			for !g.routed.Load() && t.Context().Err() == nil { // until then the request would be refused
 				time.Sleep(time.Millisecond)
 			}
 			gateway.bearers.sweep(time.Now().Add(2 * time.Hour))

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ type testGrid struct {
 	peers     int             // how many gateways know of each other
 	ahead     time.Duration   // the groups' time, of the gateways' clocks
 	timeless  bool            // no leader tells that time
+	routed    atomic.Bool     // a frame has come for a call or a query
 }
 
 type testService struct {
@@ -131,6 +133,7 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 		id, _, _ := grid.DecodeExchange(frame[1:])
 		replies[gateway] = grid.AppendExchange(nil, grid.FrameResponse, id, nil)
 	case grid.FrameCalls:
+		g.routed.Store(true)
 		for r, lost := wire.Read(frame[1:]), rand.Float64() < g.loss; r.More() && !lost; {
 			var c grid.ClientCall
 			if message := r.Bytes(); grid.Kind(message[0]) != grid.KindTurnBack {
@@ -141,6 +144,8 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 		if rand.Float64() < g.loss {
 			return nil
 		}
+	case grid.FrameQueries:
+		g.routed.Store(true)
 	}
 	return replies
 }

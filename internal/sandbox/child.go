@@ -14,8 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"meridian/internal/platform/process"
 )
 
 // A node never compiles in its own process. A compiler takes a second and up to a gigabyte, can't be made to give way
@@ -165,7 +163,7 @@ func (o order) serve() error {
 // watch returns when the process has used more than it may, or starves, or its parent has gone. It also has the process rest.
 func (o order) watch(parent int) error {
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	var restraint process.Restraint
+	began, held := time.Now(), restraint{cores: runtime.NumCPU(), readIdle: machinesIdleTime}
 	for ; os.Getppid() == parent; time.Sleep(watchEvery) {
 		if metrics.Read(memory); memory[0].Value.Uint64()-memory[1].Value.Uint64() > o.Bytes {
 			return compilerError{fmt.Errorf("it takes more than %d MiB to compile", o.Bytes>>20)}
@@ -174,7 +172,7 @@ func (o order) watch(parent int) error {
 			return compilerError{fmt.Errorf("it takes more than %v to compile", o.Total)}
 		}
 		if waited := time.Since(o.Began); waited <= o.Patience {
-			restraint.Rest(processorTime())
+			holdProcessor(held.rest(time.Since(began), processorTime()))
 		} else if o.Patience > 0 && starvedShare*processorTime() < waited {
 			return errStarved
 		}

@@ -974,6 +974,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [P5204](P5204-a-kill-waited-for-the-next-process.md): the kill of a local node waited for its next process.
 - [P5205](P5205-a-power-cut-in-a-test-could-hang.md): a test that cuts the power could hang.
 - [S5206](S5206-new-code-filled-a-busy-leader.md): new code filled a busy group's leader.
+- [P5207](P5207-a-test-ended-a-token-too-soon.md): a test ended a token before its call was in.
 
 ## Suspicions, and what became of each
 

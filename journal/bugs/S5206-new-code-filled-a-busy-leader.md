@@ -5,7 +5,7 @@
 
 **The cause.** The leader passed six modules a second on to six followers, and its compiler took the rest of the machine. The host then denied it time.
 
-**The fix.** A group is sent no more than two modules ahead of its compiler, oldest first, and each in parts of 256 KiB, between which calls pass (`registry/deliveries.go`). A compiler leaves a fifth of its machine idle, unless that would give it less than a third of a core (`process/restraint.go`).
+**The fix.** A group is sent no more than two modules ahead of its compiler, oldest first, and each in parts of 256 KiB, between which calls pass (`registry/deliveries.go`). A compiler leaves a fifth of its machine idle, unless that would give it less than a third of a core (`sandbox/restraint.go`).
 
 **The cost.** A module of 2.5 MB takes 0.15 s longer to reach its group. On a busy group, compiling takes up to three times as long. In one run an order of 30 modules took 51 s in place of 24.
 

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"strconv"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,13 +68,5 @@ func giveWay(pid int, slice time.Duration) {
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
 		lower(id)
-	}
-}
-
-// holdProcessor sleeps without telling Go, so no other goroutine gets the caller's processor.
-func holdProcessor(span time.Duration) {
-	left := unix.NsecToTimespec(int64(span))
-	for errno := unix.EINTR; span > 0 && errno == unix.EINTR; {
-		_, _, errno = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), uintptr(unsafe.Pointer(&left)), 0)
 	}
 }

@@ -2,8 +2,6 @@
 
 package process
 
-import "time"
-
 // RunInBackground does nothing here.
 func RunInBackground() {}
 
@@ -11,8 +9,6 @@ func RunInBackground() {}
 func RunApart() {}
 
 func runInSpareTime() {}
-
-func holdProcessor(time.Duration) {}
 
 // GiveWay does nothing but on Linux.
 func GiveWay() {}

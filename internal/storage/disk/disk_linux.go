@@ -16,7 +16,7 @@ func write(file vfs.File, p []byte, apart bool) (int, error) {
 		return file.Write(p)
 	}
 	n, err := process.BlockingWrite(file.Fd(), p)
-	return n, os.NewSyscallError("write", err)
+	return n, os.NewSyscallError("writing a copy's table", err)
 }
 
 // startWriteBack sends a part of a file on its way to the disk. It makes nothing durable. The file's own SyncTo does

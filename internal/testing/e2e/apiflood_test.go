@@ -134,6 +134,8 @@ func TestOthersGoOnWhileATenantFloodsEachProcedure(t *testing.T) {
 				refused := statuses[400]+statuses[statusOvertaken] > 0 && statuses[200] == 0
 				if hasEffect {
 					refused = statuses[400] > 0
+				} else if name == "DeleteSecret" { // it names none that there is, and such copies overtake each other too
+					refused = statuses[400] > 0 || statuses[404] == 0
 				}
 				if statuses[401]+statuses[405]+statuses[415] > 0 || refused {
 					u.Errorf("the flood's requests are malformed, and so cost nothing")

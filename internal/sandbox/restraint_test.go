@@ -1,4 +1,4 @@
-package process
+package sandbox
 
 import (
 	"testing"
@@ -16,16 +16,14 @@ func TestARestrainedProcessLeavesSomeOfItsMachineIdle(t *testing.T) {
 		"a leader's":                   {2, 1.3, 0.3, 0.4},
 		"one that gives it too little": {2, 1.8, 0.19, 0.21},
 	} {
-		var r Restraint
 		var now, used time.Duration
-		read := func() cpuTimes {
-			all := time.Duration(c.cores * float64(now))
-			return cpuTimes{all: all, idle: all - used - time.Duration(c.others*float64(now))}
-		}
+		r := restraint{cores: int(c.cores), readIdle: func() (time.Duration, error) {
+			return time.Duration((c.cores-c.others)*float64(now)) - used, nil
+		}}
 		for now < 10*time.Second {
 			const stint = 10 * time.Millisecond
 			now, used = now+stint, used+time.Duration(min(c.cores-c.others, 1)*float64(stint))
-			now += r.rest(now, used, read)
+			now += r.rest(now, used)
 		}
 		if got := float64(used) / float64(now); got < c.least || got > c.most {
 			t.Errorf("on %s it has had %.2f of a core, want %v to %v", name, got, c.least, c.most)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sandbox
+
+import "time"
+
+func holdProcessor(time.Duration) {}
