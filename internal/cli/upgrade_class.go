@@ -108,22 +108,24 @@ func (r *remote) gatherHistory(ctx context.Context, partitions []*apiv1.Service,
 	if err := r.checkBuild(ctx); err != nil {
 		return nil, err
 	}
-	history := migrations.New()
 	var intact, revived []migrations.History
 	for i, page := range pages {
 		if page.History == nil {
 			return nil, advise(fmt.Errorf("nothing was changed, since %s can't say which migrations it has had", partitions[i].Address), "Finish its import or its revival, or the grid's rollout.")
 		}
 		told := migrations.History{MigrationHistory: page.History}
-		if history.Merge(told); partitions[i].Revivals == 0 {
+		if partitions[i].Revivals == 0 {
 			intact = append(intact, told)
 		} else {
 			revived = append(revived, told)
 		}
 	}
+	all, seen := slices.Concat(intact, revived), map[string]migrations.Plan{}
 	for i, page := range pages {
-		plan, _ := history.Of(page.Module)
-		lacks := slices.DeleteFunc(plan, func(m *apiv1.ClassMigration) bool { return migrations.Plan(page.Migrations).Has(m.Run) })
+		if _, ok := seen[string(page.Module)]; !ok {
+			seen[string(page.Module)] = migrations.SeenWith(page.Module, all)
+		}
+		lacks := slices.DeleteFunc(slices.Clone(seen[string(page.Module)]), func(m *apiv1.ClassMigration) bool { return migrations.Plan(page.Migrations).Has(m.Run) })
 		switch address := partitions[i].Address; {
 		case len(lacks) == 0 || lacking == lackingRun:
 		case lacking == lackingSpare || !page.HasInstances: // any that is born before its upgrade has the new form

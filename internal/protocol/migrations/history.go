@@ -266,3 +266,12 @@ func Join(intact, revived []History) History {
 
 // HasForgotten reports whether format 27 has erased the name of a migration, which some instances may have run.
 func (h History) HasForgotten() bool { return Plan(h.Migrations).Has(0) }
+
+// SeenWith returns all that any record has in force with a module, even an outdated one.
+func SeenWith(module []byte, records []History) (seen Plan) {
+	for _, h := range records {
+		p, _ := h.Of(module)
+		seen = seen.Plus(p...)
+	}
+	return seen
+}
