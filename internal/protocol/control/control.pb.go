@@ -1332,6 +1332,7 @@ type InForce struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Migrations    []*v1.ClassMigration   `protobuf:"bytes,1,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	OnlyIfEmpty   bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"` // they don't hold for data from a backup
+	Confirmed     []uint64               `protobuf:"fixed64,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`                  // in a revived partition's row: see migrations.History.Fingerprints
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1379,13 @@ func (x *InForce) GetOnlyIfEmpty() bool {
 		return x.OnlyIfEmpty
 	}
 	return false
+}
+
+func (x *InForce) GetConfirmed() []uint64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
 }
 
 // Owners has a group begin to check who speaks for a service: see host/deeds.go.
@@ -8606,12 +8614,13 @@ const file_internal_protocol_control_control_proto_rawDesc = "" +
 	"\x06owners\x18\xf2\x02 \x03(\rR\x06owners\x12\x13\n" +
 	"\x04deed\x18\xf3\x02 \x01(\fR\x04deed\x12)\n" +
 	"\x05class\x18\x9e\x05 \x01(\v2\x12.meridian.v1.ClassR\x05class\x125\n" +
-	"\bin_force\x18\xa4\x03 \x01(\v2\x19.meridian.control.InForceR\ainForce\"j\n" +
+	"\bin_force\x18\xa4\x03 \x01(\v2\x19.meridian.control.InForceR\ainForce\"\x88\x01\n" +
 	"\aInForce\x12;\n" +
 	"\n" +
 	"migrations\x18\x01 \x03(\v2\x1b.meridian.v1.ClassMigrationR\n" +
 	"migrations\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\x85\x01\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x03(\x06R\tconfirmed\"\x85\x01\n" +
 	"\x06Owners\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.meridian.control.RowR\x04rows\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12>\n" +

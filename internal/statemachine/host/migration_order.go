@@ -21,6 +21,7 @@ type migrationOrder struct {
 	// For a partition: all that is to be in force, or else only what it has missed.
 	plan      migrations.Plan
 	isInForce bool
+	confirmed []uint64 // only a row has these: see control.InForce
 }
 
 // endOfMethod is in no text.

@@ -70,7 +70,7 @@ func (s *service) settleMigrations(beginsEmpty, awaitsImport bool) {
 	_ = proto.Unmarshal(value[len(s.module):], inForce) // a group has written it
 	s.records.Erase(inForceKey, store.SumOf(inForceKey, value))
 	if s.partition && sameModule && !awaitsImport && (beginsEmpty || !inForce.OnlyIfEmpty) {
-		roster, _, _, _ := s.rosterAfter(&migrationOrder{module: s.module, plan: inForce.Migrations, isInForce: true})
+		roster, _, _, _ := s.rosterAfter(&migrationOrder{module: s.module, plan: inForce.Migrations, isInForce: true, confirmed: inForce.Confirmed})
 		s.storeRoster(roster)
 	} else if !s.partition && (beginsEmpty || awaitsImport) {
 		s.setMigrationRuns(migrations.Plan(inForce.Migrations).Runs())

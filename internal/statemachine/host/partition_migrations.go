@@ -48,6 +48,7 @@ func (s *service) rosterAfter(order *migrationOrder) (roster instances.Roster, r
 	if err != nil {
 		return nil, 0, false, err
 	}
+	records.DoubtAllBut(order.confirmed)
 	plan := order.plan
 	if !order.isInForce {
 		plan = records.Next(records.InForce, order.module[:], "", 0).Plus(order.plan...)
@@ -63,7 +64,7 @@ func (s *service) rosterAfter(order *migrationOrder) (roster instances.Roster, r
 
 // switchRoster comes before a row gives a partition a module or a plan. A roster that is malformed stays so.
 func (s *service) switchRoster(to modules.Hash, inForce *control.InForce) {
-	roster, _, _, _ := s.rosterAfter(&migrationOrder{module: to, plan: inForce.GetMigrations(), isInForce: inForce != nil})
+	roster, _, _, _ := s.rosterAfter(&migrationOrder{module: to, plan: inForce.GetMigrations(), isInForce: inForce != nil, confirmed: inForce.GetConfirmed()})
 	if grown := s.writeRoster(roster); grown != 0 && s.tenant.name != "" {
 		s.shard.host.chargeQuota(s.tenant, 0, grown)
 	}

@@ -227,7 +227,11 @@ func (r *Registry) notePlan(s *record.Service, u *apiv1.UpgradeRequest, plan mig
 		plan = h.Extend(u.Module.Hash, plan) // another partition's trial may have passed meanwhile
 	}
 	r.records.Put(historyOfClassKey(s), h.MigrationHistory)
-	return &control.InForce{Migrations: plan}
+	inForce := &control.InForce{Migrations: plan}
+	if wasRevived(s) {
+		inForce.Confirmed = h.Fingerprints()
+	}
+	return inForce
 }
 
 // planOfRevival returns nil if the history lacks the module. The backup may be from before the partition was spared some migrations.
