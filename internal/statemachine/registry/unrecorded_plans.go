@@ -49,8 +49,11 @@ func wasRevived(s *record.Service) bool { return s.Revivals > 0 }
 
 // mayHaveLostUpgrades reports whether no partition's record is sure to be the class's last.
 func mayHaveLostUpgrades(partitions []*record.Service) bool {
-	return !slices.ContainsFunc(partitions, func(s *record.Service) bool { return !s.Deleted && !wasRevived(s) }) &&
-		slices.ContainsFunc(partitions, func(s *record.Service) bool { return s.Upgraded != 0 })
+	return !slices.ContainsFunc(partitions, func(s *record.Service) bool { return !s.Deleted && !wasRevived(s) }) && anyUpgraded(partitions)
+}
+
+func anyUpgraded(partitions []*record.Service) bool {
+	return slices.ContainsFunc(partitions, func(s *record.Service) bool { return s.Upgraded != 0 })
 }
 
 // sift returns the history that the partitions' records state, and what they leave open.
@@ -174,7 +177,7 @@ func (r *Registry) vetWithoutHistory(s *record.Service, u *apiv1.UpgradeRequest)
 	if keeps && u.Migration == "" && u.InForce == nil {
 		return nil
 	}
-	if u.InForce != nil || mayHaveLostUpgrades(r.partitionsBeside(s)) || !keeps && (!rowsShowAll(s) || hasRun(r.stays(s), u.Module.Hash)) {
+	if u.InForce != nil || wasRevived(s) && anyUpgraded(r.partitionsBeside(s)) || !keeps && (!rowsShowAll(s) || hasRun(r.stays(s), u.Module.Hash)) {
 		return conflict("nothing was changed, since the record of %q alone can't say which migrations go with this upgrade. "+
 			"Upgrade the whole class, with this release's \"meridian upgrade --class\"", s.Address)
 	}
