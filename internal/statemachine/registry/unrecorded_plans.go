@@ -21,13 +21,14 @@ import (
 type stay struct {
 	module []byte
 	named  []uint64 // the runs that its upgrades have named
+	recent bool     // no row since has been dropped. A move's row is kept for good, and may lie before a gap
 }
 
 // stays returns those that the rows still show, the present one first.
 func (r *Registry) stays(s *record.Service) (all []stay) {
 	for then := range record.Each[record.Service](r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, r.state.Version)) {
 		if len(all) == 0 || !bytes.Equal(all[len(all)-1].module, then.Module) {
-			all = append(all, stay{slices.Clone(then.Module), slices.Clone(then.Migrated)})
+			all = append(all, stay{slices.Clone(then.Module), slices.Clone(then.Migrated), then.Version >= s.EditsFrom})
 		}
 	}
 	return all
@@ -111,12 +112,12 @@ func previousPlan(told migrations.History, s *record.Service, stays []stay) (pla
 		}
 	}
 	reaches := len(plan) == 0 && !told.HasForgotten() || len(plan) > 0 && slices.ContainsFunc(stays[1:], namesLastOf(plan))
-	return plan, !hasRun(stays[1:], present.module) && (rowsShowAll(s) || reaches)
+	return plan, previous.recent && !hasRun(stays[1:], present.module) && (rowsShowAll(s) || reaches)
 }
 
 func namesLastOf(plan migrations.Plan) func(stay) bool {
 	return func(s stay) bool {
-		return slices.ContainsFunc(s.named, func(run uint64) bool { return plan.Repeated(run) == plan[len(plan)-1].Run })
+		return s.recent && slices.ContainsFunc(s.named, func(run uint64) bool { return plan.Repeated(run) == plan[len(plan)-1].Run })
 	}
 }
 
