@@ -185,7 +185,7 @@ func TestModelAnEarlierClassIsMigratedRightOrToldHow(t *testing.T) {
 				m.h.expectRefusal(err, "upgrade --class")
 			} else {
 				_, hasRun := m.plans[step[:1]]
-				isLost := m.r.partitions("cart")[1].Revivals > 0 && m.r.partitions("cart")[0].Revivals > 0 && letters(before) != letters(m.meant.inForce())
+				isLost := m.r.partitions("cart")[0].Revivals > 0 && letters(before) != letters(m.meant.inForce())
 				if step != m.data[0].module && (isLost || hasRun && step[:1] != m.data[0].module) {
 					t.Fatal("one partition was left to guess")
 				}
@@ -219,6 +219,82 @@ func TestModelAnEarlierClassIsMigratedRightOrToldHow(t *testing.T) {
 		}
 		if plan, err := m.upgrade("n"); err != nil || plan != letters(m.meant.inForce()) {
 			t.Errorf("new code has %q: %v", plan, err)
+		}
+	})
+}
+
+// expectRightOrRefused takes an upgrade with no statement.
+func (m *classModel) expectRightOrRefused(t *testing.T, step string) {
+	right := m.rightPlans(step)[0]
+	if plan, err := m.upgrade(step); err == nil && plan != letters(right) {
+		t.Errorf("after %v, %s has %q, and not %v", m.story, step, plan, right)
+	} else if err != nil && !strings.Contains(err.Error(), "--in-force") {
+		t.Error(err)
+	}
+}
+
+// L5660.
+func TestModelAnImportBelievesNoBackupsRecord(t *testing.T) {
+	forEachPast(t, func(t *testing.T, m *classModel) {
+		if m.other != nil {
+			return
+		}
+		m.follow27(t)
+		m.note("import")
+		m.reimport()
+		m.named = m.namedModules()
+		m.expectRightOrRefused(t, fmt.Sprintf("%c", '0'+m.dice.IntN(m.modules+1)))
+	})
+}
+
+// follow27 gives the class the module that it is meant to have, and answers any question.
+func (m *classModel) follow27(t *testing.T) {
+	if _, err := m.upgrade(m.meant.module); err != nil {
+		m.follow(t, m.meant.module, m.meant.inForce())
+	}
+}
+
+// L5664. It tries a move and a gap in the rows at each place of some short pasts, and then goes back one release.
+func TestModelAMovesRowHidesNoGap(t *testing.T) {
+	steps := []string{"0", "1", "2", "2B"}
+	for n := range 4 * 4 * 4 * 4 * 4 {
+		m := &classModel{earlierClass: newEarlierClass(t), meant: partition27{module: "0"}, plans: map[string][]run27{"0": nil}}
+		previous := "0"
+		upgrade := func(step string) {
+			if step[:1] != m.meant.module {
+				previous = m.meant.module
+			}
+			m.upgrade27(step)
+		}
+		for i, step := range []string{"1A", steps[n%4], steps[n/4%4], steps[n/16%4]} {
+			m.note(step)
+			if upgrade(step); i == n/64%4 {
+				m.note("move")
+				m.move(0, 1)
+			}
+			if i == n/256 {
+				m.note("edits")
+				for i := range keptEdits + 2 {
+					upgrade("yz"[i%2:][:1])
+				}
+			}
+		}
+		m.named = m.namedModules()
+		m.expectRightOrRefused(t, previous)
+	}
+}
+
+// L5661. A partition that began empty must be seen to lack its module's migrations, though the other has had one more upgrade.
+// If no other record names its module, that is L5665.
+func TestModelAnEmptyPartitionIsSeenToLackItsMigrations(t *testing.T) {
+	forEachPast(t, func(t *testing.T, m *classModel) {
+		if !m.plain {
+			return
+		}
+		m.note("n", "N#1")
+		m.upgradePartition27(1, "nN")
+		if lacks := m.lackedIfEmpty(); lacks != letters(m.meant.inForce()) {
+			t.Errorf("it lacks %q, and not %v", lacks, m.meant.inForce())
 		}
 	})
 }

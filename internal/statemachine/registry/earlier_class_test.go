@@ -97,6 +97,38 @@ type earlierClass struct {
 	h    *harness
 	r    *Registry
 	data [2]partition27
+	// What the present build has stored in place of data, for the module in the partition's row.
+	rosters   [2]instances.Roster
+	converted [2]bool
+}
+
+func (c *earlierClass) records(number int) *instances.Records {
+	if c.converted[number] {
+		return must(c.rosters[number].Read(c.r.partitions("cart")[number].Module))(c.h.t)
+	}
+	return must(c.data[number].read())(c.h.t)
+}
+
+// takeRows does as a partition's host does.
+func (c *earlierClass) takeRows(number int, records *instances.Records, sent []told) {
+	for _, m := range sent {
+		for _, row := range m.GetRows().GetRows() {
+			if row.InForce != nil {
+				records.DoubtAllBut(row.InForce.Confirmed)
+				c.rosters[number], c.converted[number] = records.Roster(row.Module, row.InForce.Migrations), true
+			}
+		}
+	}
+}
+
+// move adds the row that a move leaves.
+func (c *earlierClass) move(numbers ...int) {
+	for _, number := range numbers {
+		s := c.r.partitions("cart")[number]
+		c.r.state.Version++
+		s.Version = c.r.state.Version
+		c.r.addToHistory(s, false)
+	}
 }
 
 func newEarlierClass(t *testing.T, steps ...string) *earlierClass {
@@ -157,6 +189,9 @@ func (c *earlierClass) reimport() {
 			c.r.records.Delete(historyKey(s.Id, version))
 		}
 		s.UnnamedImport, s.Upgraded, s.Migrated, s.Edits, s.EditsFrom = true, 0, nil, nil, 0
+		s.Revivals, s.ModuleBeforeRevival, s.HistoryKnown = 0, nil, false
+		c.r.records.Delete(historyOfClassKey(s))
+		c.r.records.Delete(doubtsKey(s))
 		c.r.records.Put(historyKey(s.Id, s.Version), s)
 	}
 }
@@ -178,7 +213,7 @@ func (c *earlierClass) revive(backup partition27, by27 bool, numbers ...int) {
 func (c *earlierClass) upgrade(step string) (plan string, err error) {
 	var intact, revived []migrations.History
 	for number, s := range c.r.partitions("cart") {
-		if told := must(c.data[number].read())(c.h.t).History; s.Revivals == 0 {
+		if told := c.records(number).History; s.Revivals == 0 {
 			intact = append(intact, told)
 		} else {
 			revived = append(revived, told)
@@ -187,7 +222,9 @@ func (c *earlierClass) upgrade(step string) (plan string, err error) {
 	for number := range 2 {
 		u := c.request(number, step)
 		u.History = migrations.Join(intact, revived).MigrationHistory
+		records, before := c.records(number), len(c.h.told)
 		got, err := c.h.tryUpgrade(u)
+		c.takeRows(number, records, c.h.told[before:])
 		if err != nil && number == 0 {
 			return "", err
 		} else if number > 0 && (err != nil || got != plan) {
@@ -214,12 +251,26 @@ func (c *earlierClass) runsOf(module string) (runs []run27) {
 // namedModules returns the hashes that any list or row has.
 func (c *earlierClass) namedModules() (hashes [][]byte) {
 	for number, s := range c.r.partitions("cart") {
+		for _, m := range c.records(number).Modules {
+			hashes = append(hashes, m.Hash)
+		}
 		for _, m := range c.data[number].list {
-			hashes = append(hashes, editionHash(m.left), editionHash(m.backFrom))
+			if !c.converted[number] {
+				hashes = append(hashes, editionHash(m.left), editionHash(m.backFrom))
+			}
 		}
 		for then := range record.Each[record.Service](c.r.records, record.Key(record.HistoryKeys, uint64(s.Id)), historyKey(s.Id, s.Version)) {
 			hashes = append(hashes, bytes.Clone(then.Module))
 		}
 	}
 	return hashes
+}
+
+// lackedIfEmpty has a revival begin the first partition empty. It returns the migrations that the command would ask about.
+func (c *earlierClass) lackedIfEmpty() (names string) {
+	c.revive(partition27{module: c.data[0].module}, false, 0)
+	for _, m := range migrations.SeenWith(editionHash(c.data[0].module), []migrations.History{c.records(1).History, c.records(0).History}) {
+		names += m.Name
+	}
+	return names
 }

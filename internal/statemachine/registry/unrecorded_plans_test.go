@@ -79,6 +79,38 @@ func TestAModuleThatNoRecordNamesIsNotTakenForNewCode(t *testing.T) {
 	}
 }
 
+func TestAnEmptyPartitionWhoseModuleNoOtherNamesIsAskedAbout(t *testing.T) {
+	if knownbug.Open(t, "L5665", `it lacks "", and not "A"`) {
+		return
+	}
+	c := newEarlierClass(t, "1A", "2")
+	c.upgradePartition27(1, "3")
+	if lacks := c.lackedIfEmpty(); lacks != "A" {
+		t.Errorf(`it lacks %q, and not "A"`, lacks)
+	}
+}
+
+func TestGoingBackOneReleaseAsksNothingAfterAMend(t *testing.T) {
+	if knownbug.Open(t, "P5663", unrecorded) {
+		return
+	}
+	c := newEarlierClass(t)
+	c.upgradePartition27(0, "1A")
+	c.upgrade27("2A")
+	c.upgrade27("3")
+	c.expectPlans(t, "2", "A")
+}
+
+// L5662.
+func TestARevivedPartitionIsNotUpgradedByItsOwnRecord(t *testing.T) {
+	c := newEarlierClass(t, "1A")
+	backup := c.data[0]
+	c.upgrade27("2B")
+	c.revive(backup, false, 0)
+	_, err := c.h.tryUpgrade(c.request(0, "3"))
+	c.h.expectRefusal(err, "upgrade --class")
+}
+
 // L5606.
 func TestARevivedPartitionIsNoWitness(t *testing.T) {
 	c := newEarlierClass(t, "1A", "2")

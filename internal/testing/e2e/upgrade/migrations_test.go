@@ -189,3 +189,34 @@ func TestTheLastReleasesClassesComeThroughAmidTheirMigrations(t *testing.T) {
 		t.Errorf("the service has %s", got)
 	}
 }
+
+// L5660 and L5661.
+func TestARevivedPartitionsRecordIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	g := startLastRelease(t, "--groups 3 --replicas 1")
+	d := g.buildDiaries()
+	d.deploy("stale")
+	d.upgrade(g.release, "--class stale", "1")
+	g.run(g.release, "backup first")
+	d.upgrade(g.release, "--class stale", "1A", "2", "3")
+	d.deploy("cut")
+	d.upgrade(g.release, "--class cut", "1A", "2")
+	for part := range 3 {
+		if address := fmt.Sprint("cut#", part); g.where(address).Group != 2 {
+			d.upgrade(g.release, "--address "+address, "3B")
+		}
+	}
+	g.rollOut()
+	g.awaitPresentBuild()
+	d.lose(g.present, 2, "first")
+
+	d.read("cut")
+	g.fails("--lacking spare", g.present, "%s", d.command("--class cut", "3B"))
+
+	d.upgrade(g.present, "--class stale", "3")
+	g.run(g.present, "export stale stale.export")
+	g.run(g.present, "import stale.export --address copy")
+	g.fails("no record says", g.present, "%s", d.command("--class copy", "1"))
+	d.upgrade(g.present, "--class copy --in-force A", "1")
+	d.expect("copy", "1:A")
+}
