@@ -69,6 +69,7 @@ It costs a question where the replay was right: going back more than one release
 That model has no class of 409739d9. [`earlier_class_model_test.go`](../internal/statemachine/registry/earlier_class_model_test.go) draws 3,000 pasts under that release, with labels, gaps, imports, upgrades of one partition, and whole or partial revivals by either release.
 Each upgrade must give the plan that was meant, or be refused, and then statements must lead to that plan. Ordinary use must get no question. With the replay, 134 pasts got a wrong plan, and in 309 one partition was left to guess.
 Its first version had none of those pasts, and passed. It drives only the registry, so it checks plans and not instances.
+It also lacked moves, an export after a revival, and a partition that begins empty after an upgrade was cut short. A tester found [L5660](bugs/L5660-an-import-believed-a-backups-plan.md) to [L5664](bugs/L5664-a-moves-old-row-proved-a-wrong-plan.md) there, and it now has them.
 
 ## What it costs
 
