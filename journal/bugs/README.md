@@ -410,6 +410,12 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L5542](L5542-one-partitions-upgrade-skipped-a-lost-migration.md): one partition's upgrade skipped a lost migration.
 - [L5543](L5543-a-refusal-named-only-the-undoing.md): a rerun's refusal named only the undoing.
 - [L5544](L5544-an-unnamed-module-counts-as-new.md): an old module that no record names counts as new.
+- [L5660](L5660-an-import-believed-a-backups-plan.md): an import believed a revived partition's old plan.
+- [L5661](L5661-an-empty-partition-was-migrated-unasked.md): a partition that began empty was migrated unasked, after an upgrade was cut short.
+- [L5662](L5662-a-revived-partitions-own-upgrade-skipped-a-migration.md): a revived partition's own upgrade skipped a migration.
+- [P5663](P5663-going-back-is-refused-after-a-move-or-a-mend.md): going back one release is refused after an old move or a mended upgrade.
+- [L5664](L5664-a-moves-old-row-proved-a-wrong-plan.md): a move's old row proved a wrong plan.
+- [L5665](L5665-an-empty-partitions-module-has-no-record.md): a partition that began empty is migrated unasked, if no other names its module.
 
 ## Work was not charged at its real cost
 
