@@ -96,7 +96,7 @@ func TestManyShortSessionsLeaveLittleUnacknowledged(t *testing.T) {
 func TestAProxysMissingErrorPageDoesNotMeanThatNothingWasChanged(t *testing.T) {
 	var requests atomic.Int64
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if w.Header().Set("Content-Type", "application/proto"); r.Method == http.MethodPost && requests.Add(1) > 1 {
+		if w.Header().Set("Content-Type", "application/proto"); r.ContentLength != 1 && requests.Add(1) > 1 {
 			http.Error(w, "<html>404 Not Found</html>", http.StatusNotFound)
 		}
 	}))
@@ -127,7 +127,7 @@ func TestAFirstChangeThatMeetsAnErrorPageIsInDoubt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var passedOn atomic.Int64
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.Path != "/healthz" { // the gateway lives until it is given a request
+				if r.ContentLength != 1 { // the gateway lives until it is given more than the check of its address
 					page(w, r)
 				}
 			}))
@@ -176,6 +176,28 @@ func TestAFirstChangeIsSentOnlyWhereItsPathLeadsToAGateway(t *testing.T) {
 	}
 	if _, err := c.Grid().Call(t.Context(), connect.NewRequest(&apiv1.CallRequest{Address: "a"})); err != nil || sent.Load() != 1 {
 		t.Errorf("a call was sent %d times: %v", sent.Load(), err)
+	}
+}
+
+// S5680, P5682.
+func TestAFirstChangeDoesNotDependOnOtherPaths(t *testing.T) {
+	for name, others := range map[string]http.HandlerFunc{
+		"dropped":  func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"answered": func(http.ResponseWriter, *http.Request) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			paths := http.NewServeMux()
+			paths.Handle("/", others)
+			paths.HandleFunc(apiv1connect.GridBackupProcedure, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusNotFound) })
+			paths.HandleFunc(apiv1connect.GridCallProcedure, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Type", "application/proto") })
+			api := clientOf(t, "http://"+servePlainHTTP2(t, paths.ServeHTTP)).Grid()
+			if _, err := api.Backup(t.Context(), connect.NewRequest(new(apiv1.BackupRequest))); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+				t.Errorf("at a path that is closed: %v", err)
+			}
+			if _, err := api.Call(t.Context(), connect.NewRequest(&apiv1.CallRequest{Address: "a"})); err != nil {
+				t.Errorf("at a path that is open: %v", err)
+			}
+		})
 	}
 }
 

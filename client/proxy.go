@@ -121,20 +121,13 @@ func (r *route) checkAddress(ctx context.Context, change *http.Request, send fun
 	if r.checked.Load() || slices.Contains(readingProcedures, change.URL.Path) || change.Header.Get("Content-Type") != "application/proto" {
 		return nil
 	}
-	response, err := send(healthCheck(change.URL).WithContext(ctx)) // which takes none of the token's rate
-	if err != nil {
-		return err
-	}
-	if response.Body.Close(); response.StatusCode == http.StatusOK {
-		r.checked.Store(true)
-		return nil
-	}
-	// A proxy may pass only some paths. So try the change's own, with a body that is no message.
+	// Other paths say nothing of this one. No gateway can carry out a body of one byte, which is no message, and it takes none of the token's rate.
 	blank := change.Clone(ctx)
 	blank.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader([]byte{0xff})), nil }
 	blank.Body, _ = blank.GetBody()
 	blank.ContentLength = 1
-	if response, err = send(blank); err != nil {
+	response, err := send(blank)
+	if err != nil {
 		return err
 	}
 	if response, err = r.checkAuthor(response); err == nil {

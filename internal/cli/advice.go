@@ -62,7 +62,7 @@ func refusedByProxy(err error) bool {
 // barredByProxy is true even if the request is in doubt. A proxy's rules won't change while a command waits.
 func barredByProxy(err error) bool {
 	proxy, is := errors.AsType[*client.ProxyError](err)
-	return is && (proxy.Status == http.StatusUnauthorized || proxy.Status == http.StatusForbidden)
+	return is && (proxy.Status == http.StatusUnauthorized || proxy.Status == http.StatusForbidden || proxy.Status == http.StatusGone)
 }
 
 // explain adds what to do next to an error of the API.
@@ -76,6 +76,9 @@ func (r *remote) explain(err error) error {
 	}
 	if refusedByProxy(err) {
 		return advise(text, "The grid has not seen this request. Check --endpoint, and the proxy's limits and rules: docs/deploy.md says what it must let through.")
+	}
+	if barredByProxy(err) {
+		return advise(fmt.Errorf("the request may or may not take effect: %w", text), "Check the proxy's rules and its error pages: docs/deploy.md says what it must let through.")
 	}
 	switch connect.CodeOf(err) {
 	case connect.CodeUnauthenticated:

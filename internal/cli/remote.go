@@ -177,10 +177,14 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 		return call(ctx, request)
 	}
 	var waiting error
+	barred := 0 // attempts in a row, each of which goes to the next endpoint
 	for {
 		answer, err := askOnce(ctx, r, keyed, request)
 		for overRate(err) && pause(ctx, time.Second) == nil { // a command is many requests, which a token's rate may not allow at once
 			answer, err = askOnce(ctx, r, keyed, request)
+		}
+		if barred++; !barredByProxy(err) {
+			barred = 0
 		}
 		switch {
 		case err == nil:
@@ -189,7 +193,7 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 			return nil, r.explain(waiting)
 		case waiting != nil && turnedAway(err):
 			return nil, advise(apiError{err}, "An earlier attempt had no answer, so the request may have taken effect: %s", reason(waiting))
-		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err) || barredByProxy(err):
+		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err) || barred >= max(len(r.config.Gateways), 1):
 			return nil, r.explain(err)
 		case waiting != nil && untrusted(err): // this copy was not sent, which says nothing of an earlier one
 			err = waiting

@@ -55,6 +55,12 @@ func (g *Gateway) api() (string, http.Handler) {
 			g.strangers.open(http.NotFound)(w, r)
 			return
 		}
+		if r.ContentLength == 1 && r.Header.Get("Content-Type") == "application/proto" { // the Go client checks an address so, which must not take its token's rate
+			g.strangers.serve(w, r, func() {
+				errorWriter.Write(w, r, connect.NewError(connect.CodeInvalidArgument, errors.New("a body of one byte is no message")))
+			})
+			return
+		}
 		b, d := g.enter(r, needed, apiWeight)
 		if d != nil {
 			if r.URL.Path == apiv1connect.GridExportProcedure { // a stream's error is in its body, and the client chooses a gateway by the headers
