@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -262,20 +263,25 @@ func TestAResetConnectionIsNotTakenToMeanThatNothingWasChanged(t *testing.T) {
 	gateway, err := url.Parse(g.Gateways()[0])
 	u.must(err)
 
-	// The proxy passes on the request and none of the answers, and resets the connection once the service has moved.
+	// The proxy passes on the answer to a read, then the order and none of its answer, and resets the connection once the service has moved.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	u.must(err)
 	defer listener.Close()
 	c, err := client.New(client.Config{Gateways: []string{"http://" + listener.Addr().String()}, Token: g.Token()})
 	u.must(err)
 	defer c.Close()
-	listed, err := u.dialGrid().Grid().ListMoves(u.Context(), connect.NewRequest(new(apiv1.ListMovesRequest)))
-	u.must(err)
+	var ordering atomic.Bool
 	ordered := make(chan error, 1)
 	go func() {
+		listed, err := c.Grid().ListMoves(u.Context(), connect.NewRequest(new(apiv1.ListMovesRequest))) // or the client would first check the address
+		if err != nil {
+			ordered <- err
+			return
+		}
+		ordering.Store(true)
 		order := connect.NewRequest(&apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "visits", Group: 1}}})
 		order.Header().Set(apiv1.AsOfHeader, fmt.Sprint(listed.Msg.Sequence)) // or the client would first ask for that, and get no answer
-		_, err := c.Grid().Order(u.Context(), order)
+		_, err = c.Grid().Order(u.Context(), order)
 		ordered <- err
 	}()
 	near, err := listener.Accept()
@@ -284,6 +290,15 @@ func TestAResetConnectionIsNotTakenToMeanThatNothingWasChanged(t *testing.T) {
 	u.must(err)
 	defer far.Close()
 	go io.Copy(far, near)
+	go func() {
+		for answer := make([]byte, 4096); ; {
+			n, err := far.Read(answer)
+			if err != nil || ordering.Load() {
+				return
+			}
+			near.Write(answer[:n])
+		}
+	}()
 	u.waitUntil("the order is taken", func() bool { return strings.Contains(u.run("moves"), "visits") })
 	u.must(near.(*net.TCPConn).SetLinger(0))
 	u.must(near.Close())
