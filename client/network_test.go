@@ -19,6 +19,7 @@ import (
 	"meridian/internal/protocol/grid"
 	"meridian/internal/protocol/outcome"
 	"meridian/internal/protocol/pipeline"
+	"meridian/internal/testing/knownbug"
 )
 
 // heartbeats reads from a gateway that sends one after each of some pauses, and returns how many came.
@@ -198,6 +199,23 @@ func TestAFirstChangeDoesNotDependOnOtherPaths(t *testing.T) {
 				t.Errorf("at a path that is open: %v", err)
 			}
 		})
+	}
+}
+
+func TestAChangeAtAClosedPathIsRefusedAfterARead(t *testing.T) {
+	if knownbug.Open(t, "P5682", "the change is in doubt") {
+		return
+	}
+	api := clientOf(t, "http://"+servePlainHTTP2(t, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "application/proto"); r.URL.Path != apiv1connect.GridStatusProcedure {
+			http.Error(w, "<html>", http.StatusNotFound)
+		}
+	})).Grid()
+	if _, err := api.Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := api.Backup(t.Context(), connect.NewRequest(new(apiv1.BackupRequest))); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("the change is in doubt: %v", err)
 	}
 }
 

@@ -8,7 +8,7 @@
 
 **The fix.** The list is now of those that speak of the request itself, such as 413 and 429. Any other leaves a change that was sent in doubt.
 
-**What it costs.** A proxy that forbids only some procedures gives `UNAVAILABLE` for those changes, once another request has passed. At 401 and 403 a command still fails at once and names the proxy, but says that the change may take effect.
+**What it costs.** A proxy that forbids only some procedures gives `UNAVAILABLE` for those changes, once another request has passed. At 401 and 403 a command still fails once it has tried each endpoint ([S5681](S5681-a-command-gave-up-at-one-proxys-403.md)) and names the proxy, but says that the change may take effect.
 
 **What is left.** A proxy that is set to report a lost gateway as 429, say, can't be told from one that refuses.
 

@@ -16,5 +16,7 @@
 
 **What it costs.** One round trip for such a change. Where `/healthz` fails it is two, of which one counts toward the token's rate.
 
+**Since then.** Asking `/healthz` was a mistake, and only the second request is left: see [S5680](S5680-a-proxy-that-dropped-healthz-got-no-change.md) and [P5682](P5682-another-servers-healthz-passed-for-a-gateways.md).
+
 **The tests.** `TestAProxysAnswerIsNotTakenForTheGrids` is as strict as before L891. `TestAFirstChangeIsSentOnlyWhereItsPathLeadsToAGateway` is new.
 The mocks in L891's two tests now answer `/healthz`, so that their changes are sent at all. What those tests demand is unchanged.

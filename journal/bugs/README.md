@@ -584,6 +584,7 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [L891](L891-a-missing-error-page-is-taken-for-a-refusal.md): a proxy's missing error page was taken to mean that nothing was changed.
 - [L5625](L5625-an-unreadable-error-page-ran-a-call-twice.md): an error page that the proxy could not read made a call run twice.
 - [P5622](P5622-backup-waited-at-a-wrong-address.md): `backup` waited a minute at a wrong address.
+- [P5682](P5682-another-servers-healthz-passed-for-a-gateways.md): `backup` waited at a wrong address that answers `/healthz` (partly open).
 - [L5562](L5562-a-live-schedule-hid-a-dead-one.md): a live schedule of backups hid a dead one.
 - [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
 - [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
@@ -827,6 +828,8 @@ Those that are still open are in [the known issues](../../docs/known-issues.md).
 - [S1523](S1523-a-short-cut-broke-waiting-calls.md): a cut of 18 s broke the connections of waiting calls.
 - [S1525](S1525-a-long-poll-turns-its-service-busy.md): a long poll in a Go session turns its service `busy`.
 - [P1526](P1526-a-typescript-call-does-not-outlast-a-long-outage.md): a TypeScript call didn't outlast an outage of over 5 minutes.
+- [S5680](S5680-a-proxy-that-dropped-healthz-got-no-change.md): behind a proxy that drops `/healthz`, a first change was never sent.
+- [S5681](S5681-a-command-gave-up-at-one-proxys-403.md): a command gave up at a proxy's 401 or 403, though its next gateway was well.
 - [S1528](S1528-commands-stayed-with-a-paused-gateway-behind-a-proxy.md): behind a proxy, commands never left a paused gateway.
 - [S1650](S1650-replies-behind-an-ended-poll.md): replies behind a poll that had ended were never acknowledged.
 - [S1651](S1651-probes-cut-off-slow-transfers.md): with two gateways, no deploy ended over a slow tunnel.
