@@ -93,3 +93,26 @@ The pauses lowered the stall for three seeds of four, each time on a slower host
 - That the thousands of messages to begin and expect were the first second's work, or the rows.
 - That a few long entries held the stall.
 - That a shorter gap must shorten the longest waits. It shortens the median while the core has time.
+
+## With groups of 7, against the release
+
+`lumpy-order`, cut to 28 s, on a quiet machine of 32 cores. The builds took turns, with the same new seeds. 7222909b has the pauses, [the warm cache](arriving-warm.md), and [modules in parts](at-the-limits.md#new-code-on-a-busy-group).
+Its nodes compile for themselves, and the release's share one cache. A star marks a run in which the machine was denied about a core.
+
+| | 409739d9 | 7222909b | the target |
+|---|---|---|---|
+| in memory: the stall, ms | 289\*, 146, 199 | **76, 99, 108** | |
+| its control's | 43\*, 35, 54 | 55, 38, 33 | 25 ms apart: met in one |
+| bystanders' p99, times | 5.2\*, 5.2, 7.8 | 3.1, 4.0, 4.6 | 1.5: missed |
+| the order, s | 17.6\*, 9.3, 8.4 | 11.4, 12.0, 11.3 | |
+| CPU for a call, order and compiling included, µs | 483\*, 429, 412 | 453, 459, 437 | |
+| on the shared disk, with no control: the stall, ms | 230\*, 425, 406 | 299, 132, 433 | 100 ms above the control: missed |
+| the order, s | 14.0\*, 17.3, 21.2 | 25.2, 11.7, 21.6 | |
+
+`throughput` took 92, 93 and 92 µs for a call, against the release's 102\*, 92 and 92.
+
+An earlier series, without the parts, gives each change's share. With only the warm cache the stall was 352\*, 182\* and 176 ms. With the pauses and the held gap it was 234\*, 147 and 143.
+Each quiet run's longest wait then fell due 0.11 to 0.17 s after the order, as the first modules came. So the parts probably gained the rest, though they were not timed alone.
+
+**On the disk nothing was gained.** In the four slow runs the longest wait had 177 to 291 ms of flushes. The disk is shared by 21 replicas, and [takes 505 MiB/s once it has had 7 GiB](tables-in-one-pass.md#the-disks-own-limit), and the loading writes about that much.
+A quiet disk didn't show that here, so no remedy was tried.

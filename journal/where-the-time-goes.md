@@ -257,3 +257,52 @@ The cluster was held for 19 minutes, which is 267 core-hours.
 
 Since then a lone copy comes from all followers and has a thread that writes, arrivals are cached, small moves pause, and modules come in parts. No run of the whole grid has had more than one module, or a compiler on each machine.
 With 24 modules on the hot groups, what are the order's times and its stall above a control's? Three groups can't show what 46 destinations that compile at once do to a call that fans out. One run and its control answer that.
+
+## The order, with 41 modules
+
+One run of 110 s at c2262bfc, with the order at 25 s, and then its control. The machines were 343 of 2 cores, 10 of 8 for generators and 10 of 4 for gateways. Each replica compiled for itself. Every answer was right.
+The replicas were denied 0.04 cores on average, 0.08 at the ninth decile and 0.76 at worst. The generators were late by 2 ms at p99.
+**These machines were quicker than the last ones:** their hot group had 0.5 to 0.7 idle cores, and needed no relief. So the columns say little about the builds.
+
+| | c1a273ac, with one module | c2262bfc | its control | the limit | the target |
+|---|---|---|---|---|---|
+| p50; p99 of the whole run | 106 ms; 2.2 s | 66; 307 ms | 62; 233 ms | 15 ms | a p99 of 100 ms |
+| those of the median second: before the order | 96; 954 ms | 62; 121 ms | | | |
+| in its first 18 s | 119 ms; 1.4 s | 88; 165 ms | | | |
+| refused | 1.7% | 0.15%, all in the traffic's first 4 s | none | | none |
+| 498 moves; the hottest service | 13 s; 40 s | **17.5 s;** 32.5 s | | 0.9 s, and 4 s to compile | 10 s |
+| the move of 3.7 GiB | 145 s | 93 s | | 50 s | 40 s |
+| the stalls: median; p99 | 3.0 s; 3.8 s | 0.7 s; 1.1 s | p99 516 ms | | 50 ms above the control's |
+| CPU for a call, over all nodes | 191 µs | 167 µs | 163 µs | | |
+
+**Every target is still missed.** A destination takes about seven modules, of 0.55 s each. The large move's limit is now counted [by what a MiB costs here](a-large-copy-on-small-machines.md): its six senders have 0.6 cores each to give, which is 80 MiB/s for each receiver.
+
+| s after the order | half of the groups | 90% | the last | half of the moves | 90% |
+|---|---|---|---|---|---|
+| their moves have their code, and have left the queue | 12.0 | 16.4 | 17.1 | 6.7 | 12.1 |
+| are copied | 12.5 | 17.4 | 91.3 | 7.3 | 12.6 |
+| have ended | 12.6 | 17.5 | 93.3 | 7.6 | 12.8 |
+
+So the long tail is 76 s. A small move takes under a second once it has begun, and **nearly all of its time is the wait for its module.**
+
+| cores, of 2: before the order → until 90% of the groups had finished | the replica | its machine, with the compiler | of that, the kernel | denied | idle | sent; written, MiB/s |
+|---|---|---|---|---|---|---|
+| leaders | 0.76 → 0.77 | 1.29 → 1.50 | 0.63 → 0.66 | 0.02 → 0.06 | 0.69 → 0.44 | 22 → 23; 16 → 18 |
+| followers | 0.67 → 0.69 | 1.02 → 1.25 | 0.47 → 0.50 | 0.03 → 0.04 | 0.95 → 0.71 | 5 → 7; 16 → 19 |
+| the hot group's followers | 0.96 → 0.97 | 1.31 → 1.37 | 0.45 → 0.51 | 0.03 → 0.04 | 0.67 → 0.59 | 8 → 10; 30 → 28 |
+| those that take the 3.7 GiB | 0.62 → 0.70 | 0.95 → 1.35 | 0.44 → 0.60 | 0.03 → 0.07 | 1.01 → 0.58 | 5 → 6; 13 → 32 |
+
+| the last ones | why |
+|---|---|
+| 3.7 GiB, 93 s | It waited 11 s for its module. Then it went at 40 to 70 MiB/s, with a share of about 40%, and its senders asked for a rest after every page. |
+| the hottest service, 32.5 s | It waited 14 s for its module, and its copy took 15 s, at about 25 MiB/s. |
+| the stall | Calls met it 1.5 s after the order, in group 25, which held an election. Its new leader's threads then waited for a CPU. Why the old one fell silent was not traced. |
+
+## What stands in the way with many modules
+
+1. **Compiling.** Each of a group's seven machines compiles each new module, and its leader has a third of a core for that. To skip it, one machine would have to run machine code that another has made.
+2. **Modules come in the order in which they were asked for,** and not by the relief that their moves bring. That cost the hottest service 14 s.
+3. **A MiB costs 8 ms of a machine that has 1 core idle,** and three quarters of that are the kernel's and the host's.
+4. **Among 48 groups one always has a bad second.** Seven leaders gave way during the order, five of them for stolen time, and the control's longest wait was 2.2 s.
+
+The cluster was held for about 16 minutes with its start, which took 210 core-hours.
