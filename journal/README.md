@@ -18,7 +18,7 @@ The first version that did the main job was commit 2915993: it cooled an overloa
 - [tables-in-one-pass](tables-in-one-pass.md): halving what a copy costs with our own writer of tables, and why no files are sent.
 - [mid-sized-copies](mid-sized-copies.md): one table and one reading for a copy of a few MiB, compactions that wait for moves, and what bounds a large copy.
 - [passing-pages-on](passing-pages-on.md): a source sends each byte once, and the destination's followers pass it on.
-- [a-large-copy-on-small-machines](a-large-copy-on-small-machines.md): what a MiB costs a machine of two cores, stripes from all followers, and a thread that writes.
+- [a-large-copy-on-small-machines](a-large-copy-on-small-machines.md): what a MiB costs a machine of two cores, and why a faster copy was taken out.
 - [past-the-page-cache](past-the-page-cache.md): why a copy is neither written directly nor compressed.
 - [a-large-moves-two-stalls](a-large-moves-two-stalls.md): opening a copy's tables before its takeover, and touching memory before its mirror.
 - [admission-by-delay](admission-by-delay.md): telling an overload from a backlog, and refusing only the calls that lead to it.

@@ -50,21 +50,34 @@ The figures are of the followers' first round, in MiB/s, and of the whole move o
 
 So the stripes alone showed no gain: they leave the lane as the limit. With the scribe they raise the median follower by an eighth on one set of machines and by over a half on another. At this size the move hardly shows it.
 
-- **Stripes** (`transfer/stripe.go`). A lone copy now opens them as a shared one does, so the rules for a partner are gone. A wrong sender now spoils all seven copies, where it spoiled four. [That is mended by a second copy](passing-pages-on.md#a-wrong-sender).
-- **The scribe** (`disk/scribe.go`) writes a long table on a thread of its own, which the kernel interrupts for calls. A replica with one core has none.
+- **Stripes.** A lone copy opened them as a shared one does, so the rules for a partner were gone.
+- **The scribe** wrote a long table on a thread of its own, which the kernel interrupts for calls.
 
-| not kept | why |
+## At full size: both were taken out
+
+`busy-four-gigabytes` on machines E, with the same seed. One run each, 25 minutes apart, since the script for the other four failed.
+
+| | the move | stall | bystanders' p99 | the median call: before; during the copy |
+|---|---|---|---|---|
+| 409739d9 | 88.5 s | 80 ms | 1.4 times | 27; 33 ms |
+| c2262bfc, with the stripes and the scribe | 64.6 s | **196 ms** | 2.5 times | 29; 36 to 60 ms |
+
+The copy took a quarter less time, and its callers noticed. In all four pairs of runs the stall was longer, by 19 to 116 ms. A move is judged by its stall, so the copy is as it was.
+The code is in the commits "Fetch a lone copy's stripes from all followers in turn, several at a time" and "Write a long copy's tables on a thread of their own", and their tests in "Test a lone copy's senders and its scribe".
+To try next: both, with a wider margin of idle cores, and with no scribe on a leader.
+
+| also not kept | why |
 |---|---|
 | Passing a lone copy on | The source sends each byte seven times on purpose. The receivers have the most to do, and passing adds 5 ms to their 8. |
 | Dropping the pages | It makes slow machines as quick as the others. But the reading after the takeover then took 4 s in place of 1.5, and a miss takes 90 to 200 µs from the disk, on the lane that runs calls. Machines that keep their memory would pay that for nothing. |
 | Longer stints, no turns, no share | They lengthen the stall, and not the rate: a receiver then has 0.4 to 0.6 cores idle, and its host denies it time when it uses more. |
 | Nice 10 | It gains nothing, and an urgent copy must have its third of a full machine. |
 
-The switches for these were a few lines each, and were not kept.
+The switches for these were a few lines each, and were not committed.
 
 ## What stands in the way
 
-Six of a receiver's eight milliseconds are the kernel's and the host's. 30 s would take every idle cycle of all seven receivers and all six senders, and a machine that uses both of its cores fully is [denied 0.3 of them](at-the-limits.md).
+Six of a receiver's eight milliseconds are the kernel's and the host's. 30 s would take every idle cycle of all seven receivers and all six senders, and a machine that uses both of its cores fully is [denied 0.3 of them](at-the-limits.md). Callers notice well before that.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 One machine gives each replica a whole core and no packets, so three groups of 7 on machines of 2 cores answer it.
 
 `workloads/three-small-groups.toml` has the full grid's hottest group, which gives its hottest service to a second group, and 150 busy ones to a third. Those two are as busy as the full grid's others, so the order is far denser than there.
-Each row is of one run of 34 s, on one set of virtual machines, with no control. Every answer was right, no move was aborted, and nothing hung.
+Each row is of one run of 34 s, on one set of virtual machines, with no control. The build had [the faster lone copy](a-large-copy-on-small-machines.md). Every answer was right, no move was aborted, and nothing hung.
 
 | | calls/s, offered | refused | longest wait: before the order; after it | the order, s | hand-overs after the order |
 |---|---|---|---|---|---|

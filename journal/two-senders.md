@@ -44,5 +44,3 @@ One run each, good for choosing.
 - On a second set of machines, on which a call took a third more CPU time, 520 MiB took 11 to 20 s even with two senders. I blamed the disk's limit of one buffer in flight.
   With buffers of 512 KiB and 1 MiB it took 16.4 and 11.6 s, and with the usual ones 11.0, so that was wrong. The replicas of one group got 40 to 100 MiB/s, and the slowest sets the time.
   Whether its links or its senders limited it was not found.
-
-A lone copy now takes its stripes [from all followers in turn](a-large-copy-on-small-machines.md), as one that is passed on does.

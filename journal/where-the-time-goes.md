@@ -275,7 +275,7 @@ The replicas were denied 0.04 cores on average, 0.08 at the ninth decile and 0.7
 | the stalls: median; p99 | 3.0 s; 3.8 s | 0.7 s; 1.1 s | p99 516 ms | | 50 ms above the control's |
 | CPU for a call, over all nodes | 191 µs | 167 µs | 163 µs | | |
 
-**Every target is still missed.** A destination takes about seven modules, of 0.55 s each. The large move's limit is now counted [by what a MiB costs here](a-large-copy-on-small-machines.md): its six senders have 0.6 cores each to give, which is 80 MiB/s for each receiver.
+**Every target is still missed.** The faster lone copy [was taken out](a-large-copy-on-small-machines.md#at-full-size-both-were-taken-out) after this run, so the large move now takes longer. A destination takes about seven modules, of 0.55 s each. The large move's limit is now counted [by what a MiB costs here](a-large-copy-on-small-machines.md): its six senders have 0.6 cores each to give, which is 80 MiB/s for each receiver.
 
 | s after the order | half of the groups | 90% | the last | half of the moves | 90% |
 |---|---|---|---|---|---|

@@ -66,9 +66,9 @@ type Transfer struct {
 	// MaxPulls is how many copies a replica fetches at a time, unless they are so small that PagesAhead would hold them all.
 	MaxPulls Count `default:"4" draw:"1.."`
 	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
-	// trip of 80 ms, it allows about 100 MiB a second. Each stripe ahead may have as many.
+	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
 	PagesAhead Count `default:"12" draw:"1.."`
-	// StripesAhead is how many stripes a replica's copies ask for together, beyond those that they are writing. Each may ask for one.
+	// StripesAhead is how many stripes a replica's copies ask its peers for together, beyond those that they are writing. Each may ask for one.
 	StripesAhead Count `default:"3" draw:"1..6"`
 	// PassedBytes is how much a replica keeps of the pages that it has fetched for its peers.
 	PassedBytes DiskBytes `default:"48MiB" draw:"1B.."`

@@ -18,13 +18,9 @@ const backgroundSlice = 20 * time.Millisecond
 // at once. It keeps its full share of a busy CPU: a copy is needed most when the machine is full, and a starved thread
 // would hold up the garbage collector, and with that all others. See journal/background-threads.md.
 func RunInBackground() {
-	if runtime.GOMAXPROCS(0) > fewCores { // otherwise it gives turns, each of which would cost two changes of thread
-		RunApart()
+	if runtime.GOMAXPROCS(0) <= fewCores {
+		return // it gives turns instead, each of which would cost two changes of thread
 	}
-}
-
-// RunApart is RunInBackground on any number of cores, for a goroutine that spends its time in blocking system calls and gives no turns.
-func RunApart() {
 	runtime.LockOSThread()
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
 		attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(backgroundSlice)

@@ -5,9 +5,6 @@ package process
 // RunInBackground does nothing here.
 func RunInBackground() {}
 
-// RunApart does nothing here.
-func RunApart() {}
-
 func runInSpareTime() {}
 
 // GiveWay does nothing but on Linux.

@@ -132,11 +132,11 @@ func TestOnlyTheReplicaThatMadeAStripeSlowIsLeftOut(t *testing.T) {
 		p, _ := pullerOf(t, 1, host.Copy{})
 		l, origin := p.pulls[0], grid.NodeID{Group: 1, Index: 2}
 		for range 20 {
-			p.judge(l, &window{taken: 1, route: route{passed: true, passer: 2, waited: 2 * c.usual, held: c.usual}}, grid.NodeID{Group: 1})
+			p.judge(l, &window{taken: 1, route: route{passer: 2, waited: 2 * c.usual, held: c.usual}}, grid.NodeID{Group: 1})
 		}
 		peers, source := &p.end(p.Self.Group).roster, &p.end(1).roster
 		peers.probeAt, source.probeAt = roster{}.probeAt, roster{}.probeAt
-		p.judge(l, &window{taken: 1, route: route{passed: true, passer: 1, waited: c.waited, held: c.held}}, origin)
+		p.judge(l, &window{taken: 1, route: route{passer: 1, waited: c.waited, held: c.held}}, origin)
 		if passerOut, senderOut := peers.probeAt[1] != 0, source.probeAt[2] != 0; passerOut != c.passerOut || senderOut != c.senderOut {
 			t.Errorf("%s: the passer is out: %v, and the sender: %v", name, passerOut, senderOut)
 		}
@@ -146,7 +146,7 @@ func TestOnlyTheReplicaThatMadeAStripeSlowIsLeftOut(t *testing.T) {
 // S5201: the next passer may be dead, and a takeover may be waiting for the copy.
 func TestAStripeThatMetAPauseDoesNotMakeTheWaitForAPasserLong(t *testing.T) {
 	p, _ := pullerOf(t, 1, host.Copy{})
-	p.judge(p.pulls[0], &window{taken: 1, route: route{passed: true, passer: 2, waited: 10 * time.Minute}}, grid.NodeID{Group: 1})
+	p.judge(p.pulls[0], &window{taken: 1, route: route{passer: 2, waited: 10 * time.Minute}}, grid.NodeID{Group: 1})
 	if got := p.passersPatience(); got > p.longestUsualWait() {
 		t.Errorf("a silent passer is given %v", got)
 	}

@@ -34,7 +34,10 @@ type pull struct {
 	catchUp // of the whole store
 	sharing
 	window
-	ahead []*nextStripe // in order
+	ahead         []*nextStripe // in order
+	partner       int           // the replica to ask for the next such stripe
+	stripeLatency time.Duration // the mean of the last stripe's pages
+	finishedBy    uint          // a bit for the sender of that stripe
 
 	replica     int // of the source
 	turns       int // to another replica, since the last page

@@ -82,6 +82,7 @@ func (p *Puller) newPull(c host.Copy) *pull {
 	// Each replica starts with its own counterpart, so the load is spread over the source.
 	l := &pull{Copy: c, Status: Status{Move: c.Move}, heardAt: now, turnedAt: now, freeAt: now, wantedAt: now}
 	l.replica = p.counterpart(l)
+	l.partner = l.replica + 1
 	if c.Move == 0 {
 		return l
 	}
@@ -408,10 +409,6 @@ func (p *Puller) refused(l *pull, v verdict) {
 		l.unknownTo |= 1 << l.replica
 	case forgotten:
 		l.forgottenBy |= 1 << l.replica
-	case busy:
-		if l.Copy.Move != 0 && !l.borrowing {
-			p.strikeOff(l.Source, l.replica)
-		}
 	}
 	askedAll := l.turns >= p.replicas(l)
 	sourceFailed := bits.OnesCount(l.unknownTo) >= grid.Majority(p.replicas(l)) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)
@@ -460,11 +457,6 @@ func (p *Puller) Lost(peer grid.NodeID) {
 		if l.inFlight > 0 && !l.passed && p.senders(l) == peer.Group && l.replica == int(peer.Index) {
 			p.refused(l, busy)
 		}
-		awaited := func(s *nextStripe) bool { return s.inFlight > 0 && !s.passed && s.sender == int(peer.Index) }
-		if i := slices.IndexFunc(l.ahead, awaited); i >= 0 && l.Source == peer.Group {
-			p.strikeOff(l.Source, int(peer.Index))
-			p.dropAhead(l, i)
-		}
 	}
 	p.run()
 }
@@ -504,7 +496,7 @@ func (p *Puller) Receive(from grid.NodeID, frame []byte) {
 	case got.passed: // from here on the passer is only a part of the link
 		from = got.origin
 	}
-	got.memory, got.origin = frame, from
+	got.memory = frame
 	if got.verdict < pending { // the others are no sender's
 		p.noteAnswer(from, got)
 	}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -73,17 +74,12 @@ func (p *Puller) findRoute(l *pull, w *window, from []byte) {
 	w.passed = 2*fit > p.Sizes(p.Self.Group)
 }
 
-// nextSender returns the replica of the source that is to make a stripe: the next in turn, unless another is more rested.
-// Receivers that don't share their stripes take their turns at different senders.
+// nextSender returns the replica of the source that is to make a shared stripe: the next in turn, unless another is more rested.
 func (p *Puller) nextSender(l *pull) int {
 	now, e, best := p.World.Elapsed(), p.end(l.Source), -1
 	l.stripes++
-	turn := uint64(l.Copy.Move) + l.stripes
-	if !p.shares(l) {
-		turn += uint64(p.Self.Index)
-	}
 	for step := range uint64(p.replicas(l)) {
-		i := int((turn + step) % uint64(p.replicas(l)))
+		i := int((uint64(l.Copy.Move) + l.stripes + step) % uint64(p.replicas(l)))
 		if p.isIn(l, grid.NodeID{Group: l.Source, Index: uint16(i)}) && e.avoidedUntil[i] <= now &&
 			(best < 0 || max(e.restedAt[i], now) < e.restedAt[best]) {
 			best = i
@@ -136,7 +132,7 @@ func (p *Puller) isSlow(r *roster, wait time.Duration) bool {
 	return wait > slowFactor*r.usual && p.Limits.LagTimeout.Reached(wait)
 }
 
-// judge is given a window whose stripe has ended. Stripes are written in order, so one slow replica would set the speed.
+// judge is given a window whose last page has been passed on. Stripes are written in order, so one slow replica would set the speed.
 func (p *Puller) judge(l *pull, w *window, origin grid.NodeID) {
 	weigh := func(group grid.GroupID, wait time.Duration) (slow bool) {
 		r := &p.end(group).roster
@@ -146,7 +142,7 @@ func (p *Puller) judge(l *pull, w *window, origin grid.NodeID) {
 		return slow
 	}
 	pages := time.Duration(w.taken)
-	if w.passed && w.passer != int(p.Self.Index) && weigh(p.Self.Group, (w.waited-w.held)/pages) {
+	if w.passer != int(p.Self.Index) && weigh(p.Self.Group, (w.waited-w.held)/pages) {
 		p.Event("slow passer replaced")
 		p.strikeOff(p.Self.Group, w.passer)
 	} else if weigh(l.Source, w.held/pages) {
@@ -250,7 +246,7 @@ func (p *Puller) passersAreFar() bool {
 
 // countPassed is Puller.count's part for a page that a peer has passed on.
 func (p *Puller) countPassed(l *pull, w *window, got page) {
-	if w == &l.window {
+	if w.waited, w.held = w.waited+p.lastCameAt-got.askedAt, w.held+got.held; w == &l.window {
 		l.earlySince = 0
 	}
 	// Passing on saves work, but moves what is left of it to the receivers, who have the most to do. So a large copy goes directly once it has its source to itself.
@@ -258,5 +254,10 @@ func (p *Puller) countPassed(l *pull, w *window, got page) {
 	if got.sparePercent > 0 && p.class(l) != budget.Relief && !l.alone && (p.Limits.LoneBytes.Reached(l.left()) || p.passersAreFar()) {
 		p.Event("lone copy went directly")
 		l.alone = true
+	}
+	if got.Next == nil || bytes.Equal(got.Next, got.end) {
+		p.judge(l, w, got.origin)
+		p.charge(l, -w.charged) // for pages beyond the end, of which the passer need remember nothing
+		w.inFlight, w.charged = 0, 0
 	}
 }

@@ -3,20 +3,21 @@ package transfer
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"meridian/internal/protocol/grid"
 )
 
-// One link between two machines is often slower than either machine, and one sender has little time to spare. So a long round is fetched from
-// the source's replicas in turn. The round is divided into stripes of a few MiB, and each stripe is one window. Only a sender
-// can tell where a stripe should end, so it says that with the stripe's first page. The receiver then asks the next
+// One link between two machines is often slower than either machine, so a long round is fetched from two
+// replicas of the source at once. The round is divided into stripes of a few MiB, and each stripe is one window. Only a sender
+// can tell where a stripe should end, so it says that with the stripe's first page. The receiver then asks a second
 // replica for the stripe that starts there, and keeps its pages in memory until their turn comes.
-// On a fast link a stripe is asked for all at once. A first page by itself would cost each stripe a round trip.
+// A sender that has just finished a stripe is asked for all of its next at once. A first page by itself would cost each stripe a round trip.
 //
-// So the pages are still written in order, with one record of progress. No data depends on a stripe ahead: when it
-// is given up, its keys are asked for again. But a sender that falls silent costs a timeout. See journal/two-senders.md.
+// So the pages are still written in order, with one record of progress. No data depends on the second stripe: when it
+// is given up, its keys are asked for again. But a second sender that dies can cost a timeout. See journal/two-senders.md.
 //
-// A nextStripe is one of those ahead.
+// A nextStripe is that second one, or any that follows it.
 type nextStripe struct {
 	window
 	sender int
@@ -24,7 +25,7 @@ type nextStripe struct {
 	next   []byte // the key at which the next page starts
 }
 
-// mayStripe reports whether a copy may have several senders. One that is held back or in trouble has no use for them.
+// mayStripe reports whether a copy may have a second sender. One that is held back or in trouble has no use for it.
 func (p *Puller) mayStripe(l *pull) bool {
 	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && l.refusals < p.replicas(l)-1 &&
 		l.Discarded == 0 && p.World.Elapsed() >= p.end(l.Source).suspectUntil
@@ -44,28 +45,27 @@ func (p *Puller) stripeBytes(l *pull) int {
 	return max(1, p.Limits.PagesAhead.Get()*2/3) * p.fullPageBytes(l)
 }
 
-// openStripe chooses who is to send the stripe after the last one, once the end of that is known. Several are under way, so that
-// neither the senders nor this replica wait for the other. On a slow link they would only wait for each other, unless they come from peers.
+// openStripe chooses who is to send the stripe after the last one, once the end of that is known. A shared stripe takes two hops, and
+// its passer has to send it many times, so several of those are under way.
 func (p *Puller) openStripe(l *pull) {
 	last := l.windows()[len(l.ahead)]
 	if last.end == nil || !p.mayStripe(l) {
 		return
 	}
 	s := &nextStripe{next: last.end}
-	s.warm = p.linkHasRoom(l, &s.window)
-	if len(l.ahead) > 0 && (!s.warm && !p.shares(l) || p.Limits.StripesAhead.Reached(p.stripesAhead())) {
+	switch shares := p.shares(l); {
+	case shares && (len(l.ahead) == 0 || !p.Limits.StripesAhead.Reached(p.stripesAhead())):
+		s.sender = p.nextSender(l)
+		s.slot, s.warm = l.stripes%slots, p.linkHasRoom(l, &s.window)
+	case !shares && len(l.ahead) == 0:
+		if l.partner %= p.replicas(l); l.partner == l.replica {
+			l.partner = (l.partner + 1) % p.replicas(l)
+		}
+		s.sender, s.warm = l.partner, l.finishedBy == 1<<l.partner && p.linkHasRoom(l, &s.window)
+	default:
 		return
 	}
-	s.sender, s.slot = p.nextSender(l), l.freeSlot()
 	l.ahead = append(l.ahead, s)
-}
-
-// freeSlot returns one that none of a copy's windows has.
-func (l *pull) freeSlot() (slot uint64) {
-	for slices.ContainsFunc(l.windows(), func(w *window) bool { return w.slot == slot }) {
-		slot++
-	}
-	return slot
 }
 
 // stripesAhead counts those of all copies. Each may have one, and they share the memory for more.
@@ -124,10 +124,9 @@ func (p *Puller) receiveAhead(l *pull, place int, got page) {
 			p.openStripe(l)
 		}
 	default:
-		if p.dropAhead(l, place); got.verdict == busy {
-			if !got.passed { // a passer's sender is out by now
-				p.strikeOff(l.Source, s.sender)
-			}
+		p.dropAhead(l, place)
+		l.partner++
+		if got.passed && got.verdict == busy { // that sender is out by now
 			p.openStripe(l)
 		}
 	}
@@ -141,23 +140,42 @@ func (p *Puller) dropAhead(l *pull, place int) {
 	l.ahead = slices.Delete(l.ahead, place, len(l.ahead))
 }
 
-// endStripe goes on with the next stripe. If its sender has died, that is now noticed like the death of any sender.
+// endStripe goes on with the next stripe, and two senders change places. If the next has died, that is now noticed
+// like the death of any sender.
 func (p *Puller) endStripe(l *pull) {
-	if len(l.ahead) == 0 || l.ahead[0].nonce == 0 {
+	if l.finishedBy = 1 << l.replica; len(l.ahead) == 0 || l.ahead[0].nonce == 0 {
 		p.closeWindow(l)
 		return
 	}
 	p.Event("stripe taken from a second sender")
 	s := l.ahead[0]
+	if l.ahead = slices.Delete(l.ahead, 0, 1); !l.passed {
+		l.partner = p.nextPartner(l)
+	}
 	p.charge(l, -l.charged)
-	l.window, l.replica, l.ahead = s.window, s.sender, slices.Delete(l.ahead, 0, 1)
-	p.openStripe(l)
+	if l.window, l.replica = s.window, s.sender; p.shares(l) { // the next travels while this one is written
+		p.openStripe(l)
+		p.askAhead(l, true)
+	}
 	for _, got := range s.pages {
-		p.askAhead(l, false)                     // the next ones travel while this one is written
 		if p.write(l, got); l.nonce != s.nonce { // that was its last page, or the copy has failed
 			return
 		}
 	}
+	p.openStripe(l)
+}
+
+// nextPartner returns the sender of the stripe that has just ended, or another replica if its pages took far longer than those of the
+// stripe before. The two send in turn, so the slower sets the speed, and a sender that is short of CPU time gives copies little.
+func (p *Puller) nextPartner(l *pull) int {
+	before := l.stripeLatency
+	l.stripeLatency = l.latencies / time.Duration(max(l.taken, 1))
+	if before == 0 || l.stripeLatency <= 2*before || !p.Limits.LagTimeout.Reached(l.stripeLatency) {
+		return l.replica
+	}
+	p.Event("slow sender replaced")
+	l.account.SlowSenders++
+	return l.replica + 1
 }
 
 // endsAt reports whether a window has no page that starts at a key, which one of its pages has named as the next.

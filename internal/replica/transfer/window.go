@@ -30,6 +30,7 @@ type window struct {
 	charged     int64         // bytes, for the pages in flight
 	silentSince time.Duration // when the last page came, or when one was asked for with none in flight
 	askedAt     time.Duration // of the last fetch
+	latencies   time.Duration // of the pages taken, from their fetches, in all
 	route
 }
 
@@ -101,10 +102,7 @@ func (w *window) isNext(got page, from []byte) bool {
 
 // count notes that a window's next page has come.
 func (p *Puller) count(l *pull, w *window, got page) {
-	if !w.passed {
-		got.held = p.lastCameAt - got.askedAt
-	}
-	if w.passed || got.end != nil {
+	if w.passed {
 		got.rest = p.sharedRest(l, got)
 	}
 	if l.Copy.Move != 0 {
@@ -114,16 +112,11 @@ func (p *Puller) count(l *pull, w *window, got page) {
 	expected := w.charged / int64(w.inFlight)
 	p.charge(l, int64(len(got.Pairs))-expected)
 	w.taken, w.inFlight, w.charged, w.silentSince = w.taken+1, w.inFlight-1, w.charged-expected, p.World.Elapsed()
-	if w.waited, w.held = w.waited+p.lastCameAt-got.askedAt, w.held+got.held; got.number == 0 {
+	if w.latencies += w.silentSince - got.askedAt; got.number == 0 {
 		w.end = got.end
 	}
 	if w.passed {
 		p.countPassed(l, w, got)
-	}
-	if (w.passed || w.end != nil) && w.endsAt(got.Next) {
-		p.judge(l, w, got.origin)
-		p.charge(l, -w.charged) // for pages beyond the end, of which nobody need remember anything
-		w.inFlight, w.charged = 0, 0
 	}
 }
 

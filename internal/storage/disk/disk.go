@@ -3,13 +3,10 @@ package disk
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"math"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -148,15 +145,12 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 		process.RunInBackground() // Pebble starts a goroutine for each compaction
 	}
 	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }, piece: tableBufferBytes, inFlight: tableBufferBytes}
-	t := &table{File: f, disk: d, category: category, out: out, buffer: tableBuffers.Get().(*bufio.Writer), pacedAt: time.Now()}
 	if category == store.CategoryIngest {
 		out.piece, out.inFlight = copyPieceBytes, copyInFlightBytes
-		if runtime.GOMAXPROCS(0) > 1 {
-			t.scribe.out, t.out = out, &t.scribe
-		}
 	}
-	t.buffer.Reset(t.out)
-	return t, nil
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(out)
+	return &table{File: f, disk: d, category: category, out: out, buffer: buffer, pacedAt: time.Now()}, nil
 }
 
 var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferBytes) }}
@@ -166,9 +160,8 @@ type table struct {
 	vfs.File
 	disk     *disk
 	category vfs.DiskWriteCategory
-	unpaced  int       // bytes since pacedAt
-	out      io.Writer // a trickle, or the scribe before that
-	scribe   scribe
+	unpaced  int // bytes since pacedAt
+	out      *trickle
 	buffer   *bufio.Writer // before out
 	pacedAt  time.Time
 }
@@ -197,10 +190,8 @@ func (t *table) Write(p []byte) (n int, _ error) {
 	return n, nil
 }
 
-func (t *table) flush() error { return cmp.Or(t.buffer.Flush(), t.scribe.finish()) }
-
 func (t *table) flushed(then func(vfs.File) error) error {
-	if err := t.flush(); err != nil {
+	if err := t.buffer.Flush(); err != nil {
 		return err
 	}
 	return then(t.File)
@@ -213,7 +204,7 @@ func (t *table) Close() error {
 	if t.buffer == nil {
 		return fs.ErrClosed
 	}
-	err := errors.Join(t.flush(), t.File.Close())
+	err := errors.Join(t.buffer.Flush(), t.File.Close())
 	tableBuffers.Put(t.buffer)
 	t.buffer = nil
 	return err
@@ -229,23 +220,20 @@ type trickle struct {
 	yield            func() time.Duration
 	piece, inFlight  int64
 	written, started int64
-	apart            bool // a scribe is its writer
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
-	n, err = write(t.file, p, t.apart)
+	n, err = t.file.Write(p)
 	if t.written += int64(n); err != nil || t.written-t.started < t.piece {
 		return n, err
 	}
 	if err := t.awaitRoom(); err != nil {
 		return n, err
 	}
-	if !t.apart {
-		process.GiveTurn()
-	}
+	process.GiveTurn()
 	from := t.started
 	t.started = t.written
-	return n, startWriteBack(t.file, from, t.written, t.apart)
+	return n, startWriteBack(t.file, from, t.written)
 }
 
 // awaitRoom comes after a piece is in memory, so the disk has worked on the earlier ones meanwhile.

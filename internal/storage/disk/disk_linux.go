@@ -10,32 +10,23 @@ import (
 	"meridian/internal/platform/process"
 )
 
-// write is the file's Write. Apart, it gives its processor away meanwhile, as the other calls here do then.
-func write(file vfs.File, p []byte, apart bool) (int, error) {
-	if !apart {
-		return file.Write(p)
-	}
-	n, err := process.BlockingWrite(file.Fd(), p)
-	return n, os.NewSyscallError("writing a copy's table", err)
-}
-
 // startWriteBack sends a part of a file on its way to the disk. It makes nothing durable. The file's own SyncTo does
 // that only on ext4, and is a full flush anywhere else.
-func startWriteBack(file vfs.File, from, end int64, apart bool) error {
-	return syncRange(file, from, end, unix.SYNC_FILE_RANGE_WRITE, apart)
+func startWriteBack(file vfs.File, from, end int64) error {
+	return syncRange(file, from, end, unix.SYNC_FILE_RANGE_WRITE)
 }
 
 // awaitWriteBack waits for what is on its way, of a file up to a length.
 func awaitWriteBack(file vfs.File, length int64) error {
-	return syncRange(file, 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE, true)
+	return syncRange(file, 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 }
 
-func syncRange(file vfs.File, from, end int64, flags int, apart bool) error {
+func syncRange(file vfs.File, from, end int64, flags int) error {
 	if end <= from { // a length of 0 would mean the whole file
 		return nil
 	}
 	var err error
-	if !apart {
+	if flags == unix.SYNC_FILE_RANGE_WRITE {
 		err = unix.SyncFileRange(int(file.Fd()), from, end-from, flags)
 	} else {
 		err = process.BlockingSyscall(unix.SYS_SYNC_FILE_RANGE, file.Fd(), uintptr(from), uintptr(end-from), uintptr(flags))

@@ -9,11 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func write(file vfs.File, p []byte, _ bool) (int, error) { return file.Write(p) }
-
 // These leave that to the system, which has no call for it that is less than a full flush.
-func startWriteBack(vfs.File, int64, int64, bool) error { return nil }
-func awaitWriteBack(vfs.File, int64) error              { return nil }
+func startWriteBack(vfs.File, int64, int64) error { return nil }
+func awaitWriteBack(vfs.File, int64) error        { return nil }
 
 func syncFile(file vfs.File) error { return file.Sync() }
 func syncData(file vfs.File) error { return file.SyncData() }

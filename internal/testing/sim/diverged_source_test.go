@@ -91,7 +91,7 @@ func TestOneDivergedFollowerDoesNotAbortAMove(t *testing.T) {
 			shape := calm(2, c.replicas)
 			shape.tuning = func() replica.Tuning {
 				t := smallTuning()
-				t.PageBytes = 1 << 10 // so that each copy has several senders
+				t.PageBytes = 1 << 10 // so that each copy has two senders
 				return t
 			}
 			scenario(t, shape, func(s *simulation) {

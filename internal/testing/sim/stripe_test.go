@@ -44,30 +44,6 @@ func TestACopyFromTwoSendersOutlivesEither(t *testing.T) {
 	})
 }
 
-func TestALoneCopyIsSentByAllFollowersAlike(t *testing.T) {
-	const stateBytes, replicas = 4 << 20, 7
-	shape := withStripes(replicas)
-	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(256 << 10); l.Transfer.LoneBytes.Set(1) }
-	scenario(t, shape, func(s *simulation) {
-		mover, source := s.deployOn(0)[0], s.groups[0]
-		s.fill(mover, stateBytes)
-		s.awaitCalls()
-		sent, tap := map[[2]grid.NodeID]int{}, s.Tap
-		s.Tap = func(from, to grid.NodeID, frame []byte) {
-			if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage {
-				sent[[2]grid.NodeID{from, to}] += len(frame)
-			}
-		}
-		s.move(mover, 1)
-		for _, from := range except(source.members, source.leader()) {
-			for _, to := range s.groups[1].members {
-				bytes := sent[[2]grid.NodeID{from.id, to.id}]
-				s.expect(bytes > 0 && bytes < stateBytes/3, "%v sent %v %d bytes of a state of %d", from.id, to.id, bytes, stateBytes)
-			}
-		}
-	})
-}
-
 func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
 	const stateBytes, replicas = 4 << 20, 5
 	shape := calm(2, replicas)
@@ -80,7 +56,7 @@ func TestACopyTurnsFromASenderThatIsFarSlowerThanItsOther(t *testing.T) {
 	expectASlowSenderLeft(t, shape, stateBytes, stateBytes)
 }
 
-// The tests above have no passers. Here the source's replicas make the stripes in turn, and each stripe only once.
+// The two tests above have no passers. Here the source's replicas make the stripes in turn, and each stripe only once.
 func TestAPassedCopyOutlivesTwoSenders(t *testing.T) {
 	const stateBytes, replicas = 4 << 20, 5
 	scenario(t, withStripes(replicas), func(s *simulation) {
